@@ -23,17 +23,20 @@ from urllib.request import ProxyHandler, Request, build_opener
 SEQ_INDEX_BITS = 18  # seq >> SEQ_INDEX_BITS identifies an incarnation of the sender.
 SILENCE_TIMEOUT_SECONDS = 6
 MAX_LAG_MS = 5000
+SAFE_URL = re.compile(r"https://.*|http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(/.*)?")
 OPENER = build_opener(ProxyHandler({}))  # A proxy from the environment would receive the token.
+
+LastSeen = dict[tuple[int, int], dict[str, Any]]  # The entries of a checkpoint, by sender and incarnation.
 
 
 def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
     """Yield delivery, gap and alias records from `nodes`, a list of API URLs with their tokens."""
-    last_seen: dict[tuple[int, int], dict[str, Any]] = {}
+    last_seen: LastSeen = {}
     federation: str | None = None
     max_lag_ms = MAX_LAG_MS
     pruned_urls: set[str] = set()  # A gap is accepted only after every other node has been tried without progress.
     for api_url, token in itertools.cycle(nodes):
-        url = f"{api_url}/v1/deliveries?follow=true&aliases=true"
+        url = f"{api_url}/v1/deliveries?follow=true&aliases=true&ancestors=true"
         if api_url in pruned_urls:
             url += "&accept_gap=true"
         headers = {"Authorization": f"Bearer {token}"}
@@ -49,6 +52,8 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                     if "error" in line:
                         raise ConnectionError(line["error"]["detail"])
                     if heartbeat := line.get("heartbeat"):
+                        for mark in heartbeat.get("ancestors", []):
+                            apply_mark(last_seen, mark)
                         if heartbeat["state"] != "cut_off":
                             pruned_urls.clear()  # This node has the unseen messages, or can fetch them.
                         if heartbeat["state"] != "ready":
@@ -61,8 +66,8 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                             max_lag_ms = MAX_LAG_MS
                         continue
                     record = line.get("gap") or line.get("alias") or line
-                    sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
-                    last_seen[sender_id, int(seq) >> SEQ_INDEX_BITS] = {"sender_id": sender_id, "seq": seq}
+                    seq = record.get("origin_seq") or record.get("seq") or record["last_seq"]
+                    advance_entry(last_seen, record["sender_id"], seq)
                     pruned_urls.clear()
                     yield record
         except (OSError, HTTPException, ValueError) as error:
@@ -72,6 +77,22 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
             elif isinstance(error, HTTPError) and is_deferred(error):
                 pruned_urls.clear()  # That node may retain the messages.
         time.sleep(0.5)
+
+
+def advance_entry(last_seen: LastSeen, sender_id: int, seq: str) -> dict[str, Any]:
+    """Raise the entry of the incarnation of `seq` to `seq`, and return that entry."""
+    entry = last_seen.setdefault((sender_id, int(seq) >> SEQ_INDEX_BITS), {"sender_id": sender_id, "seq": seq})
+    entry["seq"] = max(entry["seq"], seq, key=int)
+    return entry
+
+
+def apply_mark(last_seen: LastSeen, mark: dict[str, Any]) -> None:
+    """Let one entry stand for its sender's earlier incarnations, which keeps the checkpoint small."""
+    advance_entry(last_seen, mark["sender_id"], mark["seq"])["ancestors"] = True
+    for seq in map(int, mark["covers"]):
+        key = mark["sender_id"], seq >> SEQ_INDEX_BITS
+        if key in last_seen and int(last_seen[key]["seq"]) <= seq:
+            del last_seen[key]
 
 
 def is_deferred(error: HTTPError) -> bool:
@@ -93,6 +114,8 @@ def decode_payload(record: dict[str, Any]) -> str | bytes:
 if __name__ == "__main__":
     if len(sys.argv) < 3 or len(sys.argv) % 2 == 0:
         sys.exit(__doc__)
+    if not all(map(SAFE_URL.fullmatch, sys.argv[1::2])):
+        sys.exit("API_URL must use https:// unless it is a loopback address, or the token would travel unencrypted")
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # The locale's encoding may lack a message's characters.
     tokens = [Path(path).read_text("utf-8-sig").strip() for path in sys.argv[2::2]]

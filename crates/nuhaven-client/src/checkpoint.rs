@@ -1,11 +1,11 @@
-//! The portable position of a subscriber.
+//! The portable position of a subscriber, and the rules by which the lines of a stream advance it. It does no I/O.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::types::{SEQ_INDEX_BITS, decimal};
+use crate::types::{SEQ_INDEX_BITS, StreamLine, decimal};
 use crate::{Error, Filter, Result};
 
 /// The last message seen from one incarnation of a sender.
@@ -16,6 +16,22 @@ pub struct LastSeen {
     #[serde(with = "decimal")]
     #[schema(value_type = String)]
     pub seq: u64,
+    /// Whether the entry also covers the sender's updates that precede this incarnation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ancestors: bool,
+}
+
+/// Replaces entries of a checkpoint by the mark `ancestors` on the entry of `seq`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AncestorsMark {
+    pub sender_id: u16,
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub seq: u64,
+    /// For each of these `seq` values, delete the entry of its incarnation, unless that entry is higher.
+    #[serde(with = "decimal::list")]
+    #[schema(value_type = Vec<String>)]
+    pub covers: Vec<u64>,
 }
 
 /// A set of seen messages, from which any node of the federation can resume a stream.
@@ -34,10 +50,60 @@ pub struct Checkpoint {
     filter: Filter,
 }
 
-/// The highest `seq` by sender id and incarnation.
-type LastSeenMap = BTreeMap<(u16, u64), u64>;
+type LastSeenMap = BTreeMap<(u16, u64), LastSeen>;
+
+fn get_key(sender_id: u16, seq: u64) -> (u16, u64) {
+    (sender_id, seq >> SEQ_INDEX_BITS)
+}
 
 impl Checkpoint {
+    /// Applies one line of a stream. Returns whether it covers a message that the checkpoint lacked.
+    pub fn add_line(&mut self, line: &StreamLine) -> bool {
+        if let Some((sender_id, seqs)) = line.get_seq_range() {
+            return self.add_entry(LastSeen { sender_id, seq: *seqs.end(), ancestors: false });
+        }
+        let StreamLine::Progress(progress) = line else { return false };
+        let mut has_advanced = false;
+        progress.last_seen.iter().for_each(|&entry| has_advanced |= self.add_entry(entry));
+        progress.ancestors.iter().for_each(|mark| self.apply_mark(mark));
+        has_advanced
+    }
+
+    /// Records [`crate::types::Delivery::get_origin_seq`], the `seq` of an alias, or the `last_seq` of a gap.
+    pub fn advance(&mut self, sender_id: u16, seq: u64) {
+        self.add_entry(LastSeen { sender_id, seq, ancestors: false });
+    }
+
+    pub fn apply_mark(&mut self, &AncestorsMark { sender_id, seq, ref covers }: &AncestorsMark) {
+        for &covered_seq in covers {
+            if self.get_last_seq(sender_id, covered_seq) <= Some(covered_seq) {
+                self.last_seen.remove(&get_key(sender_id, covered_seq));
+            }
+        }
+        self.add_entry(LastSeen { sender_id, seq, ancestors: true });
+    }
+
+    /// Returns the highest seen sequence number in the incarnation of `seq`.
+    pub fn get_last_seq(&self, sender_id: u16, seq: u64) -> Option<u64> {
+        self.last_seen.get(&get_key(sender_id, seq)).map(|entry| entry.seq)
+    }
+
+    /// One entry per incarnation, ordered by `sender_id` and `seq`.
+    pub fn entries(&self) -> impl Iterator<Item = LastSeen> {
+        self.last_seen.values().copied()
+    }
+
+    /// Whether an entry names `seq` or a later message of its incarnation. Only a node can expand `ancestors`.
+    pub fn contains(&self, sender_id: u16, seq: u64) -> bool {
+        self.get_last_seq(sender_id, seq) >= Some(seq)
+    }
+
+    /// Like [`Self::contains`], but also true below an `ancestors` mark, which covers `seq` unless its sender has forked.
+    pub fn may_contain(&self, sender_id: u16, seq: u64) -> bool {
+        let mut entries = self.last_seen.range(get_key(sender_id, seq)..=(sender_id, u64::MAX)).map(|(_, entry)| entry);
+        self.contains(sender_id, seq) || entries.any(|entry| entry.ancestors && entry.seq > seq)
+    }
+
     /// Records the filter of the next stream. Fails if it selects messages that an earlier filter may have skipped.
     pub fn narrow_filter(&mut self, filter: &Filter) -> Result<()> {
         if !self.filter.contains(filter) {
@@ -56,24 +122,12 @@ impl Checkpoint {
         Self { filter: Filter::default(), ..self.clone() }
     }
 
-    /// Records the `seq` of a delivery or the `last_seq` of a gap.
-    pub fn advance(&mut self, sender_id: u16, seq: u64) {
-        let last = self.last_seen.entry((sender_id, seq >> SEQ_INDEX_BITS)).or_default();
-        *last = seq.max(*last);
-    }
-
-    /// Returns the highest seen sequence number in the incarnation of `seq`.
-    pub fn get_last_seq(&self, sender_id: u16, seq: u64) -> Option<u64> {
-        self.last_seen.get(&(sender_id, seq >> SEQ_INDEX_BITS)).copied()
-    }
-
-    /// One entry per incarnation, ordered by `sender_id` and `seq`.
-    pub fn entries(&self) -> impl Iterator<Item = LastSeen> {
-        self.last_seen.iter().map(|(&(sender_id, _), &seq)| LastSeen { sender_id, seq })
-    }
-
-    pub fn contains(&self, sender_id: u16, seq: u64) -> bool {
-        self.get_last_seq(sender_id, seq) >= Some(seq)
+    /// Returns whether `entry` is new or higher.
+    fn add_entry(&mut self, entry: LastSeen) -> bool {
+        let is_new = !self.contains(entry.sender_id, entry.seq);
+        let stored = self.last_seen.entry(get_key(entry.sender_id, entry.seq)).or_insert(entry);
+        (stored.seq, stored.ancestors) = (stored.seq.max(entry.seq), stored.ancestors || entry.ancestors);
+        is_new
     }
 }
 
@@ -83,14 +137,56 @@ mod last_seen_list {
     use super::{Checkpoint, LastSeen, LastSeenMap};
 
     pub fn serialize<S: Serializer>(map: &LastSeenMap, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(map.iter().map(|(&(sender_id, _), &seq)| LastSeen { sender_id, seq }))
+        serializer.collect_seq(map.values())
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<LastSeenMap, D::Error> {
         let mut checkpoint = Checkpoint::default();
         for entry in Vec::<LastSeen>::deserialize(deserializer)? {
-            checkpoint.advance(entry.sender_id, entry.seq);
+            checkpoint.add_entry(entry);
         }
         Ok(checkpoint.last_seen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::types::Delivery;
+
+    fn create_seq(incarnation: u64, index: u64) -> u64 {
+        incarnation << SEQ_INDEX_BITS | index
+    }
+
+    #[test]
+    fn renumbered_record_and_its_original_are_one_entry() {
+        let (mut checkpoint, origin_seq) = (Checkpoint::default(), create_seq(1, 3));
+        let renumbered = Delivery { seq: create_seq(2, 0), origin_seq: Some(origin_seq), ..Delivery::default() };
+        assert!(checkpoint.add_line(&StreamLine::Delivery(renumbered)));
+        assert!(!checkpoint.add_line(&StreamLine::Delivery(Delivery { seq: origin_seq, ..Delivery::default() })));
+        assert_eq!(Vec::from_iter(checkpoint.entries().map(|entry| entry.seq)), [origin_seq]);
+    }
+
+    #[test]
+    fn mark_deletes_only_the_entries_that_it_covers() {
+        let mut checkpoint = Checkpoint::default();
+        [1, 3, 5].into_iter().for_each(|incarnation| checkpoint.advance(4, create_seq(incarnation, 7)));
+        let [first, second, third] =
+            [(1, 7), (3, 6), (5, 0)].map(|(number, index)| create_seq(number, index).to_string());
+        let mark = json!({"sender_id": 4, "seq": third, "covers": [first, second]});
+        let line = json!({"heartbeat": {"state": "ready", "lag_ms": 0, "cursor": "", "ancestors": [mark]}});
+        assert!(!checkpoint.add_line(&StreamLine::parse(line.to_string().as_bytes()).unwrap()));
+        checkpoint.advance(4, create_seq(5, 8));
+
+        let expected = json!({"last_seen": [
+            {"sender_id": 4, "seq": create_seq(3, 7).to_string()},
+            {"sender_id": 4, "seq": create_seq(5, 8).to_string(), "ancestors": true},
+        ]});
+        assert_eq!(json!(checkpoint), expected);
+        assert_eq!(checkpoint, serde_json::from_value(expected).unwrap());
+        assert!(!checkpoint.contains(4, create_seq(1, 7)) && checkpoint.may_contain(4, create_seq(1, 7)));
+        assert!(!checkpoint.may_contain(4, create_seq(5, 9)) && !checkpoint.may_contain(3, 0));
     }
 }

@@ -19,7 +19,6 @@
 //! # }
 //! ```
 
-mod aliases;
 mod checkpoint;
 mod client;
 mod error;

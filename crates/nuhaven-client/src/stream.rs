@@ -50,6 +50,9 @@ pub struct StreamOptions {
     pub silence_timeout: Duration,
     /// Whether pruned messages after [`Start::Checkpoint`] yield gap records instead of HTTP 410. Default: false.
     pub accept_gap: bool,
+    /// Whether heartbeats after [`Start::Checkpoint`] have the marks by which [`Checkpoint::add_line`] keeps a checkpoint
+    /// at about one entry per sender. Default: false.
+    pub ancestors: bool,
 }
 
 impl Default for StreamOptions {
@@ -63,6 +66,7 @@ impl Default for StreamOptions {
             limit: None,
             silence_timeout: Duration::from_secs(6),
             accept_gap: false,
+            ancestors: false,
         }
     }
 }
@@ -85,9 +89,9 @@ impl Client {
             Start::After(cursor) => request.query(&[("after", cursor)]),
             Start::Last(record_count) => request.query(&[("last", record_count)]),
             Start::Before(cursor) => request.query(&[("before", cursor)]),
-            Start::Checkpoint(checkpoint) => {
-                request.query(&[("accept_gap", options.accept_gap)]).json(&checkpoint.without_filter())
-            }
+            Start::Checkpoint(checkpoint) => request
+                .query(&[("accept_gap", Some(options.accept_gap)), ("ancestors", options.ancestors.then_some(true))])
+                .json(&checkpoint.without_filter()),
         };
         let Filter { senders, content_types, since, until } = &options.filter;
         let request = request

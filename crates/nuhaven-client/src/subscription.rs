@@ -11,7 +11,6 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::sleep;
 
-use crate::aliases::SeenAliases;
 use crate::publish::{MAX_RETRY_DELAY, compute_retry_delay};
 use crate::stream::limit_duration;
 use crate::types::{
@@ -53,7 +52,7 @@ pub enum Event {
     Delivery(Delivery),
     /// Messages that the current node will never deliver. Another node may retain them.
     Gap(Gap),
-    /// A further id of a message that an earlier event returned.
+    /// A further id of a message that an earlier event returned. Only history of release 0.6.0 and earlier has these.
     Alias(Alias),
     /// The state of the current node.
     Heartbeat(Heartbeat),
@@ -71,7 +70,6 @@ pub enum Event {
 pub struct Subscription {
     clients: Vec<Client>,
     checkpoint: Checkpoint,
-    aliases: SeenAliases,
     options: SubscriptionOptions,
     /// Index in `clients` of the node that `connection` belongs to.
     client_index: usize,
@@ -112,7 +110,6 @@ impl Subscription {
         Self {
             clients,
             checkpoint,
-            aliases: SeenAliases::default(),
             options,
             client_index: 0,
             connection,
@@ -198,31 +195,19 @@ impl Subscription {
 
     fn handle_line(&mut self, line: StreamLine) -> Option<Event> {
         (self.failure_count, self.refusal_count) = (0, 0);
-        let (sender_id, seq, mut event) = match line {
-            StreamLine::Delivery(delivery) => (delivery.sender_id, delivery.seq, Event::Delivery(delivery)),
-            StreamLine::Gap(gap) => (gap.sender_id, gap.last_seq, Event::Gap(gap)),
-            StreamLine::Alias(alias) => (alias.sender_id, alias.seq, Event::Alias(alias)),
-            StreamLine::Heartbeat(heartbeat) => return Some(self.handle_heartbeat(heartbeat)),
-            StreamLine::Progress(Progress { heartbeat, last_seen, .. }) => {
-                if last_seen.iter().any(|seen| !self.checkpoint.contains(seen.sender_id, seen.seq)) {
-                    self.pruned_indexes.clear();
-                }
-                last_seen.iter().for_each(|seen| self.checkpoint.advance(seen.sender_id, seen.seq));
-                return Some(self.handle_heartbeat(heartbeat));
+        let has_advanced = self.checkpoint.add_line(&line);
+        if has_advanced {
+            self.pruned_indexes.clear();
+        }
+        match line {
+            StreamLine::Delivery(delivery) => has_advanced.then_some(Event::Delivery(delivery)),
+            StreamLine::Gap(gap) => has_advanced.then_some(Event::Gap(gap)),
+            StreamLine::Alias(alias) => has_advanced.then_some(Event::Alias(alias)),
+            StreamLine::Heartbeat(heartbeat) | StreamLine::Progress(Progress { heartbeat, .. }) => {
+                Some(self.handle_heartbeat(heartbeat))
             }
             StreamLine::Error(_) => unreachable!("DeliveryStream::next_event returns an error line as Err"),
-        };
-        if self.checkpoint.contains(sender_id, seq) {
-            return None;
         }
-        self.checkpoint.advance(sender_id, seq);
-        self.pruned_indexes.clear();
-        match &mut event {
-            Event::Delivery(delivery) => self.aliases.resolve_citations(delivery),
-            Event::Alias(alias) => self.aliases.add_alias(alias),
-            _ => {}
-        }
-        Some(event)
     }
 
     fn handle_heartbeat(&mut self, heartbeat: Heartbeat) -> Event {
@@ -290,7 +275,15 @@ async fn resume_stream(
     accept_gap: bool,
 ) -> Result<DeliveryStream> {
     let SubscriptionOptions { payload, header, filter, silence_timeout, .. } = options.clone();
-    let options = StreamOptions { payload, header, filter, silence_timeout, accept_gap, ..StreamOptions::default() };
+    let options = StreamOptions {
+        payload,
+        header,
+        filter,
+        silence_timeout,
+        accept_gap,
+        ancestors: true,
+        ..StreamOptions::default()
+    };
     client.stream_deliveries(&Start::Checkpoint(checkpoint.clone()), options).await
 }
 
@@ -301,8 +294,9 @@ async fn open_with_smallest_gap(
     options: SubscriptionOptions,
 ) -> Result<(usize, Checkpoint, DeliveryStream)> {
     checkpoint.narrow_filter(&options.filter)?;
-    let count_unseen = |LastSeen { sender_id, seq }| match checkpoint.get_last_seq(sender_id, seq) {
+    let count_unseen = |LastSeen { sender_id, seq, .. }| match checkpoint.get_last_seq(sender_id, seq) {
         Some(seen_seq) => seq.saturating_sub(seen_seq),
+        None if checkpoint.may_contain(sender_id, seq) => 0,
         None => seq % (1 << SEQ_INDEX_BITS) + 1,
     };
     let (mut candidates, mut last_error) = (BTreeMap::new(), Error::StreamClosed);

@@ -1,11 +1,11 @@
 //! The JSON documents of the HTTP API.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use crate::checkpoint::{Checkpoint, LastSeen};
+pub use crate::checkpoint::{AncestorsMark, Checkpoint, LastSeen};
 
 /// `seq >> SEQ_INDEX_BITS` identifies a sender's incarnation.
 pub const SEQ_INDEX_BITS: u32 = 18;
@@ -124,7 +124,11 @@ pub struct Delivery {
     #[serde(with = "decimal")]
     #[schema(value_type = String)]
     pub seq: u64,
-    /// The sender's previous message. Without `header`, this and `links` name the original instead of an alias.
+    /// Present if the sender has renumbered the update: the `seq` in its signed header, which is the same at every node.
+    #[serde(default, with = "decimal::option", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub origin_seq: Option<u64>,
+    /// The sender's previous update. Without `header`, this and `links` name the original instead of an alias.
     pub prev: Option<String>,
     /// The cited messages that this node delivered earlier.
     pub links: Vec<String>,
@@ -154,7 +158,14 @@ pub struct Delivery {
     pub payload: Option<String>,
 }
 
-/// A further id of an update that its sender signed more than once.
+impl Delivery {
+    /// The update's number in checkpoints, and in its sender's order.
+    pub fn get_origin_seq(&self) -> u64 {
+        self.origin_seq.unwrap_or(self.seq)
+    }
+}
+
+/// A further id of an update that release 0.6.0 or an earlier one signed more than once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alias {
     pub cursor: String,
@@ -165,7 +176,7 @@ pub struct Alias {
     #[schema(value_type = String)]
     pub seq: u64,
     pub prev: Option<String>,
-    /// The copy that precedes this one in the log, or that the checkpoint contains.
+    /// The copy that precedes this one in the log.
     pub duplicate_of: String,
     /// Present with `header=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -196,7 +207,7 @@ pub struct Heartbeat {
     pub lag_ms: u64,
 }
 
-/// The heartbeat of a filtered stream, which also reports the records that the filter has skipped.
+/// A heartbeat that also advances the client's cursor and checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     #[serde(flatten)]
@@ -206,6 +217,9 @@ pub struct Progress {
     /// Entries to add to the checkpoint.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub last_seen: Vec<LastSeen>,
+    /// Changes that shrink the checkpoint. Only a request with `ancestors=true` gets them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<AncestorsMark>,
 }
 
 /// One line of the delivery stream.
@@ -225,6 +239,16 @@ pub enum StreamLine {
 }
 
 impl StreamLine {
+    /// Returns the sender id and the `seq` values that a record has in checkpoints, or `None` for any other line.
+    pub fn get_seq_range(&self) -> Option<(u16, RangeInclusive<u64>)> {
+        match self {
+            Self::Delivery(record) => Some((record.sender_id, record.get_origin_seq()..=record.get_origin_seq())),
+            Self::Alias(alias) => Some((alias.sender_id, alias.seq..=alias.seq)),
+            Self::Gap(gap) => Some((gap.sender_id, gap.first_seq..=gap.last_seq)),
+            _ => None,
+        }
+    }
+
     pub fn parse(line: &[u8]) -> serde_json::Result<Self> {
         #[derive(Deserialize)]
         struct ProgressLine {
@@ -475,7 +499,7 @@ fn is_zero(value: &u64) -> bool {
 
 /// A `u64` as a decimal string, because it exceeds JavaScript's integers.
 pub(crate) mod decimal {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
     pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(value)
@@ -484,5 +508,32 @@ pub(crate) mod decimal {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
         let text = String::deserialize(deserializer)?;
         text.parse().map_err(|_| D::Error::custom(format!("seq {text:?} is not a 64-bit decimal number")))
+    }
+
+    #[derive(Serialize, Deserialize)]
+    struct Decimal(#[serde(with = "self")] u64);
+
+    pub mod option {
+        use super::{Decimal, Deserialize, Deserializer, Serialize, Serializer};
+
+        pub fn serialize<S: Serializer>(value: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+            value.map(Decimal).serialize(serializer)
+        }
+
+        pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+            Ok(Option::deserialize(deserializer)?.map(|Decimal(value)| value))
+        }
+    }
+
+    pub mod list {
+        use super::{Decimal, Deserialize, Deserializer, Serializer};
+
+        pub fn serialize<S: Serializer>(values: &[u64], serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_seq(values.iter().copied().map(Decimal))
+        }
+
+        pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u64>, D::Error> {
+            Ok(Vec::deserialize(deserializer)?.into_iter().map(|Decimal(value)| value).collect())
+        }
     }
 }

@@ -50,6 +50,8 @@ impl RecordVerifier {
     }
 
     /// Fetches and verifies the chain of rosters from the loaded ones to the version under which `seq` is signed.
+    ///
+    /// For a record, pass [`Delivery::get_origin_seq`].
     pub async fn fetch_rosters(&mut self, client: &Client, seq: u64) -> Result<(), VerifyError> {
         let (target, newest) = (Seq(seq).roster_version(), self.rosters.current_version());
         for version in (target..newest).rev().chain(newest..=target) {
@@ -98,17 +100,21 @@ fn create_signature_error(header: &Header) -> VerifyError {
 impl Delivery {
     /// Recomputes the id from `header`, and checks every signed field and, if present, the payload against it.
     ///
-    /// `cursor`, `delivered_at`, `late`, `duplicate_of` and the division of the links are the node's own statements.
+    /// `cursor`, `delivered_at`, `late`, `duplicate_of`, the `seq` of a renumbered record and the division of the links
+    /// are the node's own statements.
     pub fn check_header(&self) -> Result<Header, VerifyError> {
         let encoded = self.signature.clone() + self.header.as_ref().ok_or(VerifyError::MissingHeader)?;
         let bytes = hex::decode(&encoded).map_err(|error| VerifyError::MalformedHeader(error.to_string()))?;
         let header = Header::decode(bytes.into()).map_err(|error| VerifyError::MalformedHeader(error.to_string()))?;
+        // A record shows its original, also if a carrier has delivered it.
+        check_field("header", !header.is_carrier())?;
         check_field("signature", self.signature.len() == 2 * header.signature().len())?;
         check_field("header", encoded.len() == 2 * header.bytes().len())?;
         check_field("id", self.id == header.id().to_string())?;
         check_field("sender_id", self.sender_id == header.slot().sender.0)?;
-        check_field("seq", Seq(self.seq) == header.slot().seq)?;
-        check_field("prev", self.prev == header.prev().map(|prev| prev.id.to_string()))?;
+        let seq_name = if self.origin_seq.is_some() { "origin_seq" } else { "seq" };
+        check_field(seq_name, Seq(self.get_origin_seq()) == header.slot().seq)?;
+        check_field("prev", self.prev == header.prior().map(|prev| prev.id.to_string()))?;
         let links: BTreeSet<_> = self.links.iter().chain(&self.unverified_links).cloned().collect();
         check_field("links", links == header.links().map(|link| link.id.to_string()).collect())?;
         check_field("timestamp", self.timestamp == format!("{:.6}", convert_timestamp(header.timestamp_micros())))?;

@@ -19,7 +19,7 @@ mod outbox;
 mod reload;
 mod roster_backup;
 mod server;
-mod stream;
+pub mod stream;
 
 pub use config::Config;
 pub use config_check::{CheckReport, check_config};

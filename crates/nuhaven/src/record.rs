@@ -1,7 +1,5 @@
 //! Output of delivery, gap and alias records.
 
-use std::ops::RangeInclusive;
-
 use anyhow::{Context, Result};
 use jiff::{SignedDuration, Timestamp};
 use nuhaven_client::types::{Alias, Delivery, Gap, StreamLine};
@@ -38,17 +36,6 @@ pub fn get_cursor(line: &StreamLine) -> Option<&str> {
         StreamLine::Delivery(Delivery { cursor, .. })
         | StreamLine::Gap(Gap { cursor, .. })
         | StreamLine::Alias(Alias { cursor, .. }) => Some(cursor),
-        _ => None,
-    }
-}
-
-/// Returns the sender id and the sequence numbers that `line` covers, or `None` if it is not a record.
-pub fn get_seq_range(line: &StreamLine) -> Option<(u16, RangeInclusive<u64>)> {
-    match *line {
-        StreamLine::Delivery(Delivery { sender_id, seq, .. }) | StreamLine::Alias(Alias { sender_id, seq, .. }) => {
-            Some((sender_id, seq..=seq))
-        }
-        StreamLine::Gap(Gap { sender_id, first_seq, last_seq, .. }) => Some((sender_id, first_seq..=last_seq)),
         _ => None,
     }
 }

@@ -1,7 +1,6 @@
 //! Where a delivery stream starts and ends: at a cursor, near the end, or after a portable checkpoint.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -16,8 +15,8 @@ use super::messages::{Found, find_message};
 use super::request::{PathId, Query, create_parameter_error};
 use super::stream_parameters::{FilterParameters, FormatParameters};
 use super::{Api, ApiError, ApiResult, Caller};
-use crate::stream::alias::{find_matching_original, find_original, list_copy_ids};
-use crate::stream::{DeliveryStream, SlotRange, StreamOptions};
+use crate::stream::alias::{find_original, list_copy_ids};
+use crate::stream::{DeliveryStream, HttpStream, SlotRange, StabilityCache, StreamOptions, compact_checkpoint};
 
 /// The size that a checkpoint may have on top of [`CHECKPOINT_ENTRY_SIZE`] for each incarnation that the node knows.
 const BASE_CHECKPOINT_SIZE: usize = 8 << 20;
@@ -50,7 +49,7 @@ pub async fn list_deliveries(
     Extension(caller): Extension<Caller>,
     mut query: Query,
     headers: HeaderMap,
-) -> ApiResult<DeliveryStream> {
+) -> ApiResult<HttpStream> {
     let after = query.take_one::<String>("after")?;
     let before = query.take_one::<String>("before")?;
     let last = query.take_one::<u64>("last")?;
@@ -74,10 +73,14 @@ pub async fn list_deliveries(
         Some(text) => reader.get_cursor(reader.parse_cursor(text)?.position().saturating_sub(1)),
     };
     if let Some(record_count) = last {
-        let position = if options.filter.is_none() && options.format.with_aliases {
-            end.position().saturating_sub(record_count)
-        } else if options.filter.is_none() {
-            find_unfiltered_page_start(&api, start.position()..end.position(), record_count).await?
+        let position = if options.filter.is_none() {
+            find_unfiltered_page_start(
+                &api,
+                start.position()..end.position(),
+                record_count,
+                options.format.with_aliases,
+            )
+            .await?
         } else {
             find_page_start(&api, start..end, record_count, &options).await?
         };
@@ -87,7 +90,8 @@ pub async fn list_deliveries(
             start = reader.get_cursor(position);
         }
     }
-    DeliveryStream::new(api, caller, options, start..end)
+    let stream = DeliveryStream::new(&api.reader, options, start..end)?;
+    HttpStream::new(api, caller, stream)
 }
 
 /// Read the deliveries that cite a message
@@ -110,13 +114,13 @@ pub async fn list_replies(
     PathId(id): PathId,
     mut query: Query,
     headers: HeaderMap,
-) -> ApiResult<DeliveryStream> {
+) -> ApiResult<HttpStream> {
     let after = query.take_one("after")?;
     let mut options = FormatParameters::take_from(&mut query)?.into_options(&headers);
     query.reject_unknown()?;
     let (mut start, end) = (parse_start(&api.reader, &headers, after, &mut options)?, api.reader.get_end_cursor());
     let (found, reader) = (find_message(&api, id, false).await, api.reader.clone());
-    let message_id = if let Ok(Found::Delivered(_, delivery)) = &found { delivery.header.id() } else { id };
+    let message_id = if let Ok(Found::Delivered(_, delivery)) = &found { delivery.header.origin().id } else { id };
     let cited_ids = api.handle.read_log(move || list_copy_ids(&reader, message_id)).await?;
     options.filter = Some(Arc::new(Filter { cited_ids, ..Filter::default() }));
     match found {
@@ -129,13 +133,15 @@ pub async fn list_replies(
             }
         }
     }
-    DeliveryStream::new(api, caller, options, start..end)
+    let stream = DeliveryStream::new(&api.reader, options, start..end)?;
+    HttpStream::new(api, caller, stream)
 }
 
 /// Read the deliveries that a checkpoint lacks
 #[utoipa::path(post, path = "/v1/deliveries",
     params(
         ("accept_gap" = Option<bool>, Query, description = "Report pruned records as gap lines instead of 410"),
+        ("ancestors" = Option<bool>, Query, description = "Send the marks that shrink the checkpoint, in heartbeats; default false"),
         ("follow" = Option<bool>, Query, description = "Wait for new records, with heartbeats; default false"),
         FormatParameters,
         FilterParameters,
@@ -144,7 +150,7 @@ pub async fn list_replies(
     responses(
         (status = 200, description = "As for GET", content((Delivery = "application/x-ndjson"), ("text/event-stream"))),
         (status = 409, description = "The checkpoint is from another federation"),
-        (status = 410, description = "A record that the checkpoint lacks is pruned"),
+        (status = 410, description = "A record that the checkpoint lacks is pruned, or the node cannot expand an `ancestors` mark"),
         (status = 413, description = "The checkpoint exceeds 8 MiB plus 96 bytes per incarnation in the federation"),
         (status = 429, description = "Too many open streams"),
     ),
@@ -155,9 +161,10 @@ pub async fn resume_deliveries(
     mut query: Query,
     headers: HeaderMap,
     body: Body,
-) -> ApiResult<DeliveryStream> {
+) -> ApiResult<HttpStream> {
     let accept_gap = query.take_one("accept_gap")?.unwrap_or(false);
-    let options = take_stream_options(&api, &mut query, &headers)?;
+    let with_ancestors = query.take_one("ancestors")?.unwrap_or(false);
+    let options = StreamOptions { accept_gap, with_ancestors, ..take_stream_options(&api, &mut query, &headers)? };
     query.reject_unknown()?;
     let incarnation_count = api.reader.get_end_frontier().1.len();
     let limit =
@@ -170,7 +177,8 @@ pub async fn resume_deliveries(
     let resume = handle.read_log(move || {
         let checkpoint = parse_checkpoint(&api, &body)?;
         drop((body, lease));
-        DeliveryStream::resume(api, caller, options, &checkpoint, accept_gap)
+        let stream = DeliveryStream::resume(&api.reader, options, &checkpoint)?;
+        HttpStream::new(api, caller, stream)
     });
     resume.await
 }
@@ -181,6 +189,7 @@ pub async fn resume_deliveries(
         ("last" = Option<u64>, Query, description = "Leave out this many of the newest records; default 0"),
         ("after" = Option<String>, Query, description = "Entries that are unchanged since this cursor may be left out"),
         ("provisional" = Option<bool>, Query, description = "Answer even while the node is recovering; default false"),
+        ("ancestors" = Option<bool>, Query, description = "Replace entries by `ancestors` marks; default false"),
     ),
     responses(
         (status = 200, body = LogEnd, description = "A cursor and the equivalent checkpoint"),
@@ -191,6 +200,7 @@ pub async fn resume_deliveries(
 )]
 pub async fn get_checkpoint(State(api): State<Arc<Api>>, mut query: Query) -> ApiResult<Json<LogEnd>> {
     let record_count = query.take_one("last")?.unwrap_or(0);
+    let with_ancestors = query.take_one("ancestors")?.unwrap_or(false);
     let is_provisional = query.take_one("provisional")?.unwrap_or(false);
     let after = query.take_one::<String>("after")?;
     query.reject_unknown()?;
@@ -206,27 +216,21 @@ pub async fn get_checkpoint(State(api): State<Arc<Api>>, mut query: Query) -> Ap
     let mut checkpoint = Checkpoint::default();
     checkpoint.federation = Some(const_hex::encode(api.handle.get_roster().federation.0));
     slots.iter().for_each(|slot| checkpoint.advance(slot.sender.0, slot.seq.0));
+    if with_ancestors {
+        let is_log_complete = record_count == 0 && !api.is_recovering();
+        let is_stable = |slot| StabilityCache::request_stability(&api, slot);
+        compact_checkpoint(&api.reader, &mut checkpoint, &is_stable, is_log_complete);
+    }
     Ok(Json(LogEnd { cursor: cursor.to_string(), checkpoint }))
 }
 
 /// Removes the slots of incarnations that have no entry in `range`. It reads nothing if `range` has more entries than
 /// there are slots, which bounds its cost by the size of the checkpoint.
-async fn retain_changed_slots(api: &Api, mut range: Range<Cursor>, slots: &mut Vec<Slot>) -> Result<(), ReadError> {
-    let count_entries = |range: &Range<Cursor>| range.end.position().saturating_sub(range.start.position());
-    if count_entries(&range) > slots.len() as u64 {
-        return Ok(());
+async fn retain_changed_slots(api: &Api, range: Range<Cursor>, slots: &mut Vec<Slot>) -> Result<(), ReadError> {
+    if range.end.position().saturating_sub(range.start.position()) <= slots.len() as u64 {
+        let first_indexes = read_first_indexes(api, range).await?;
+        slots.retain(|slot| first_indexes.contains_key(&slot.chain()));
     }
-    let mut changed_chains = BTreeSet::new();
-    while count_entries(&range) > 0 {
-        let (reader, start) = (api.reader.clone(), range.start);
-        let options =
-            ReadOptions { with_payload: false, max_count: count_entries(&range) as usize, ..Default::default() };
-        for entry in api.handle.read_log(move || reader.read_entries(start, options)).await? {
-            changed_chains.insert(SlotRange::from(&entry.body).last.chain());
-            range.start = entry.cursor;
-        }
-    }
-    slots.retain(|slot| changed_chains.contains(&slot.chain()));
     Ok(())
 }
 
@@ -281,7 +285,7 @@ async fn find_page_start(
             let read_options = ReadOptions { max_count, with_payload: false, ..defaults };
             let page = reader.search_entries(range.clone(), &filter, Direction::Backward, read_options)?;
             for entry in &page.entries {
-                if with_aliases || find_matching_original(&reader, &entry.body, Some(&filter))?.is_none() {
+                if with_aliases || find_original(&reader, &entry.body)?.is_none() {
                     (start_position, record_count) = (entry.cursor.position() - 1, record_count - 1);
                 }
             }
@@ -293,27 +297,33 @@ async fn find_page_start(
     Ok(start_position)
 }
 
-/// Returns the position before the last `record_count` entries of `positions` that are not aliases. It reads only the
-/// index and the aliases, so a damaged message in the page does not make it fail.
+/// Returns the position before the last `record_count` lines of `positions`. It reads only the index and the aliases,
+/// so a damaged message in the page does not make it fail.
 async fn find_unfiltered_page_start(
     Api { handle, reader, .. }: &Api,
     mut positions: Range<u64>,
     mut record_count: u64,
+    with_aliases: bool,
 ) -> Result<u64, ReadError> {
     while record_count > 0 && !positions.is_empty() {
         let mut unread = positions.end.saturating_sub(record_count).max(positions.start)..positions.end;
-        // Each alias among these positions extends the page by one more.
+        // Each position that yields no line extends the page by one more.
         (positions.end, record_count) = (unread.start, 0);
         while !unread.is_empty() && !positions.is_empty() {
             let reader = reader.clone();
-            let count_aliases = move || {
-                for id in reader.list_alias_ids(&mut unread)? {
-                    let Some(delivery) = reader.read_header_by_id(id)? else { continue };
-                    record_count += u64::from(find_original(&reader, &EntryBody::Delivery(delivery))?.is_some());
+            let count_omitted = move || {
+                let mut step = unread.clone();
+                record_count += reader.count_repeats(&mut unread)?;
+                step.end = unread.start;
+                while !with_aliases && !step.is_empty() {
+                    for id in reader.list_alias_ids(&mut step)? {
+                        let Some(delivery) = reader.read_header_by_id(id)? else { continue };
+                        record_count += u64::from(find_original(&reader, &EntryBody::Delivery(delivery))?.is_some());
+                    }
                 }
                 Ok::<_, ReadError>((unread, record_count))
             };
-            (unread, record_count) = handle.read_log(count_aliases).await?;
+            (unread, record_count) = handle.read_log(count_omitted).await?;
         }
     }
     Ok(positions.end)
@@ -331,29 +341,36 @@ fn parse_checkpoint(api: &Api, body: &[u8]) -> ApiResult<Checkpoint> {
 }
 
 /// Returns the cursor `record_count` records before the end, and each incarnation's last slot up to that cursor.
-async fn compute_frontier(
-    Api { handle, reader, .. }: &Api,
-    record_count: u64,
-) -> Result<(Cursor, Vec<Slot>), ReadError> {
-    let start = reader.get_cursor(reader.get_end_cursor().position().saturating_sub(record_count));
-    let (end, end_slots) = reader.get_end_frontier();
+async fn compute_frontier(api: &Api, record_count: u64) -> Result<(Cursor, Vec<Slot>), ReadError> {
+    let (reader, (end, end_slots)) = (&api.reader, api.reader.get_end_frontier());
+    let positions = reader.get_oldest_cursor().position()..end.position();
+    let start = reader.get_cursor(find_unfiltered_page_start(api, positions, record_count, true).await?);
     if start.position() <= reader.get_oldest_cursor().position() {
         return Ok(reader.get_pruned_frontier());
     }
-    let mut next_indexes: BTreeMap<_, _> = end_slots.iter().map(|slot| (slot.chain(), slot.index() + 1)).collect();
-    let mut cursor = start;
-    while cursor.position() < end.position() {
-        let (log, options) = (reader.clone(), ReadOptions { with_payload: false, ..Default::default() });
-        let entries = match handle.read_log(move || log.read_entries(cursor, options)).await {
-            Err(ReadError::Pruned { .. }) => return Ok(reader.get_pruned_frontier()),
-            result => result?,
-        };
-        for entry in entries {
-            let range = SlotRange::from(&entry.body);
-            next_indexes.entry(range.last.chain()).and_modify(|index| *index = range.first_index.min(*index));
-            cursor = entry.cursor;
+    let first_indexes = match read_first_indexes(api, start..end).await {
+        Err(ReadError::Pruned { .. }) => return Ok(reader.get_pruned_frontier()),
+        result => result?,
+    };
+    let rewind_slot = |slot: Slot| match first_indexes.get(&slot.chain()) {
+        Some(index) => Some(slot.with_index(index.checked_sub(1)?)),
+        None => Some(slot),
+    };
+    Ok((start, end_slots.into_iter().filter_map(rewind_slot).collect()))
+}
+
+/// Returns the lowest index of each chain that has an entry in `range`.
+async fn read_first_indexes(api: &Api, mut range: Range<Cursor>) -> Result<BTreeMap<Slot, u32>, ReadError> {
+    let mut first_indexes = BTreeMap::new();
+    while range.start.position() < range.end.position() {
+        let (reader, unread) = (api.reader.clone(), range.clone());
+        let options = ReadOptions { with_payload: false, ..Default::default() };
+        let read_page = move || reader.search_entries(unread, &Filter::default(), Direction::Forward, options);
+        let page = api.handle.read_log(read_page).await?;
+        for slots in page.entries.iter().map(|entry| SlotRange::from(&entry.body)) {
+            first_indexes.entry(slots.last.chain()).or_insert(slots.first_index);
         }
+        range.start = page.next;
     }
-    let slots = next_indexes.into_iter().filter_map(|(chain, index)| Some(chain.with_index(index.checked_sub(1)?)));
-    Ok((start, slots.collect()))
+    Ok(first_indexes)
 }

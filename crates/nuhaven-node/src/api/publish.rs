@@ -63,6 +63,7 @@ pub async fn publish_message(
     let content_type = headers.get(header::CONTENT_TYPE).map(|value| value.as_bytes());
     let key = get_idempotency_key(&headers)?;
     let content = Content {
+        attributes: Default::default(),
         links: links.collect::<ApiResult<_>>()?,
         content_type: String::from_utf8_lossy(content_type.unwrap_or_default()).into_owned(),
         key_hash: key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key)),

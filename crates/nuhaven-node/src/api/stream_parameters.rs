@@ -52,11 +52,10 @@ impl FormatParameters {
             format,
             filter: None,
             limit: self.limit.unwrap_or(u64::MAX),
-            follow: false,
             with_end_line: media_type == END_LINE_MEDIA_TYPE
                 || headers.get(END_LINE_HEADER).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"true")),
             media_type,
-            is_start_movable: false,
+            ..StreamOptions::default()
         }
     }
 }

@@ -237,6 +237,7 @@ impl QueuedUpdate {
     pub fn to_content(&self, payload: Bytes) -> Content {
         let links = self.metadata.links.iter().copied().map(create_unresolved_link).collect();
         Content {
+            attributes: Default::default(),
             links,
             content_type: self.metadata.content_type.clone(),
             key_hash: self.key_hash,

@@ -1,10 +1,10 @@
-//! Recognizes further copies of an update that was signed more than once.
+//! Reads the `duplicate_of` marks of messages of format 1, whose senders could sign an update more than once.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use nuhaven_proto::message::Header;
 use nuhaven_proto::types::{MessageId, MessageRef};
-use nuhaven_store::{EntryBody, Filter, ReadError, Reader};
+use nuhaven_store::{EntryBody, ReadError, Reader};
 
 /// 128 KiB, which saves 99% of the lookups with 10,000 aliases.
 const BITMAP_WORD_COUNT: usize = 1 << 14;
@@ -32,10 +32,7 @@ impl AliasResolver {
         let start_position = self.end_position.load(Ordering::Acquire);
         if start_position < end_position {
             let mut positions = start_position..reader.get_end_cursor().position();
-            let mut ids = reader.list_alias_ids(&mut positions)?;
-            if start_position < reader.get_oldest_cursor().position() {
-                ids.extend(reader.list_pruned_alias_ids());
-            }
+            let ids = reader.list_alias_ids(&mut positions)?;
             for id in ids {
                 let (word, mask) = self.locate_bit(id);
                 word.fetch_or(mask, Ordering::Relaxed);
@@ -56,7 +53,7 @@ impl AliasResolver {
         while let Some(original) = find_original_by_id(reader, id)? {
             id = original;
         }
-        Ok(reader.find_pruned_duplicate_of(cited).unwrap_or(id))
+        Ok(id)
     }
 
     fn locate_bit(&self, MessageId([low, high, bit, ..]): MessageId) -> (&AtomicU64, u64) {
@@ -74,39 +71,12 @@ pub fn find_original(reader: &Reader, body: &EntryBody) -> Result<Option<Message
         // Log format 1 compared only the key, and format 2 ignored links to the sender's own messages.
         let header = &delivery.header;
         let min_version = if header.links().any(|link| link.slot.sender == header.slot().sender) { 3 } else { 2 };
-        return Ok(reader.find_format_version(header.id())?.is_none_or(|version| version >= min_version).then_some(id));
+        return Ok(reader
+            .find_format_version(header.origin().id)?
+            .is_none_or(|version| version >= min_version)
+            .then_some(id));
     };
     Ok(is_same_update(reader, &original.header, &delivery.header)?.then_some(id))
-}
-
-/// Like [`find_original`], among the copies that `filter` selects. A retry after a disk loss has its own timestamp.
-pub fn find_matching_original(
-    reader: &Reader,
-    body: &EntryBody,
-    filter: Option<&Filter>,
-) -> Result<Option<MessageId>, ReadError> {
-    let original_id = find_original(reader, body)?;
-    let filter = filter.filter(|filter| original_id.is_some() && filter.has_time_range());
-    let (Some(filter), EntryBody::Delivery(delivery)) = (filter, body) else { return Ok(original_id) };
-    let id = delivery.header.id();
-    for copy_id in reader.list_copy_ids(id)?.into_iter().take_while(|copy_id| *copy_id != id) {
-        if is_matching_copy(reader, &delivery.header, copy_id, Some(filter))? {
-            return Ok(Some(copy_id));
-        }
-    }
-    Ok(None)
-}
-
-/// Checks a message that the log marks as a copy of `header`. If it is pruned or unrepairable, that mark decides.
-pub fn is_matching_copy(
-    reader: &Reader,
-    header: &Header,
-    copy_id: MessageId,
-    filter: Option<&Filter>,
-) -> Result<bool, ReadError> {
-    let Some(copy) = reader.read_header_by_id(copy_id)? else { return Ok(true) };
-    Ok(filter.is_none_or(|filter| filter.matches_timestamp(&copy.header))
-        && is_same_update(reader, header, &copy.header)?)
 }
 
 /// Like [`find_original`]. For an unrepairable message, only the log's mark remains to decide.
@@ -118,10 +88,10 @@ fn find_original_by_id(reader: &Reader, id: MessageId) -> Result<Option<MessageI
     }
 }
 
-/// Returns the ids of all copies of the update that `id` carries, whether retained or pruned.
+/// Returns the ids of all copies of the update that `id` carries, even if the first is pruned.
 pub fn list_copy_ids(reader: &Reader, id: MessageId) -> Result<Vec<MessageId>, ReadError> {
     let find_first_id = |id| find_original_by_id(reader, id).map(|original| original.unwrap_or(id));
-    let (first_id, mut copy_ids) = reader.list_pruned_copies(find_first_id(id)?);
+    let (first_id, mut copy_ids) = (find_first_id(id)?, Vec::new());
     for other_id in reader.list_copy_ids(first_id)? {
         copy_ids.extend((find_first_id(other_id)? == first_id).then_some(other_id));
     }

@@ -1,26 +1,21 @@
-//! Runs of encoded records, and the cache through which streams at the end of the log share them.
+//! Runs of encoded records.
 
-use std::sync::{Arc, Weak};
-use std::{collections::VecDeque, ops::Range};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use nuhaven_client::types::{self, StreamLine};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MessageId, Slot};
-use nuhaven_store::{Cursor, Delivery, Direction, Entry, EntryBody, Filter, ReadError, ReadOptions, Reader};
-use tokio::sync::Mutex;
+use nuhaven_store::{Cursor, Delivery, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOptions, Reader};
 
-use super::alias::{AliasResolver, find_matching_original};
+use super::alias::{AliasResolver, find_original};
 use super::encode::{DeliveryWriter, JsonWriter, encode_canonical_header, get_member_name};
 
 const MAX_CHUNK_RECORDS: u64 = 512;
 /// The message bytes that open streams divide among their chunks, within [`CHUNK_MESSAGE_BYTES`] for each.
 const TOTAL_CHUNK_MESSAGE_BYTES: usize = 16 << 20;
 const CHUNK_MESSAGE_BYTES: Range<usize> = 8 << 10..512 << 10;
-/// About half a second of peak traffic with payloads.
-const MAX_CACHE_BYTES: usize = 8 << 20;
-const MAX_CACHE_CHUNKS: usize = 128;
 /// Capacity estimates for the output buffer.
 const RECORD_SIZE_ESTIMATE: usize = 700;
 const ENCODED_LINK_SIZE: usize = 67;
@@ -32,6 +27,12 @@ pub struct Format {
     pub with_payload: bool,
     pub with_header: bool,
     pub with_aliases: bool,
+}
+
+impl Default for Format {
+    fn default() -> Self {
+        Self { is_sse: false, with_payload: true, with_header: false, with_aliases: false }
+    }
 }
 
 impl Format {
@@ -46,7 +47,7 @@ impl Format {
         output.into()
     }
 
-    pub fn write_gap(
+    pub(super) fn write_gap(
         self,
         output: &mut Vec<u8>,
         cursor: Cursor,
@@ -63,14 +64,8 @@ impl Format {
         self.write_line(output, cursor, |output| JsonWriter(output).write_value(&line));
     }
 
-    pub fn write_alias(
-        self,
-        output: &mut Vec<u8>,
-        cursor: Cursor,
-        header: &Header,
-        original: MessageId,
-        roster: &Roster,
-    ) {
+    fn write_alias(self, output: &mut Vec<u8>, cursor: Cursor, header: &Header, original: MessageId, roster: &Roster) {
+        let header = &header.to_original();
         let (slot, signature) = (header.slot(), header.signature());
         let line = StreamLine::Alias(types::Alias {
             cursor: cursor.to_string(),
@@ -96,7 +91,7 @@ impl Format {
     }
 }
 
-/// The slots that a record covers: the indexes `first_index..=last.index()` of one incarnation.
+/// The slots under which a checkpoint has a record: the indexes `first_index..=last.index()` of one incarnation.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct SlotRange {
     pub first_index: u32,
@@ -112,7 +107,7 @@ impl From<Slot> for SlotRange {
 impl From<&EntryBody> for SlotRange {
     fn from(body: &EntryBody) -> Self {
         match body {
-            EntryBody::Delivery(delivery) => delivery.header.slot().into(),
+            EntryBody::Delivery(delivery) => delivery.header.origin_slot().into(),
             EntryBody::Gap(gap) => Self { first_index: gap.first_index, last: gap.last },
         }
     }
@@ -121,14 +116,11 @@ impl From<&EntryBody> for SlotRange {
 pub struct Record {
     pub cursor: Cursor,
     pub slots: SlotRange,
-    /// `None` for a gap or an alias.
-    pub message_id: Option<MessageId>,
+    pub is_renumbered: bool,
     /// In a shared chunk, the entry without its payload, to which each stream applies its own filter.
     body: Option<Box<EntryBody>>,
     /// The record's location in [`Chunk::bytes`].
     pub byte_range: Range<usize>,
-    /// The location of its `prev` and `links`.
-    pub citation_range: Range<usize>,
 }
 
 impl Record {
@@ -151,8 +143,8 @@ pub struct ChunkRequest {
 
 /// The matching records of a part of the log, in one format.
 pub struct Chunk {
-    format: Format,
-    start_position: u64,
+    pub format: Format,
+    pub start_position: u64,
     pub end: Cursor,
     records: Vec<Record>,
     pub bytes: Bytes,
@@ -170,14 +162,10 @@ impl Chunk {
         let max_bytes =
             (TOTAL_CHUNK_MESSAGE_BYTES / stream_count.max(1)).clamp(CHUNK_MESSAGE_BYTES.start, CHUNK_MESSAGE_BYTES.end);
         let options = ReadOptions { max_count, max_bytes, with_payload: format.with_payload };
-        let filter = filter.as_deref().filter(|_| !is_shared);
-        let (end, entries) = if let Some(filter) = filter {
-            let page = reader.search_entries(range.clone(), filter, Direction::Forward, options)?;
-            (page.next, page.entries)
-        } else {
-            let entries = reader.read_entries(range.start, options)?;
-            (entries.last().map_or(range.start, |entry| entry.cursor), entries)
-        };
+        let no_filter = Filter::default();
+        let filter = filter.as_deref().filter(|_| !is_shared).unwrap_or(&no_filter);
+        let Page { entries, next: end, .. } =
+            reader.search_entries(range.clone(), filter, Direction::Forward, options)?;
         let mut output = Vec::with_capacity(entries.iter().map(|entry| estimate_size(&entry.body, format)).sum());
         let mut records = Vec::with_capacity(entries.len());
         let mut writer = DeliveryWriter::default();
@@ -185,24 +173,23 @@ impl Chunk {
             aliases.extend_bitmap(reader, end.position())?;
         }
         for &Entry { cursor, ref body } in &entries {
-            let (start, slots, mut message_id) = (output.len(), SlotRange::from(body), None);
-            let mut citation_range = start..start;
-            match (body, find_matching_original(reader, body, filter)?) {
+            let (start, slots, mut is_renumbered) = (output.len(), SlotRange::from(body), false);
+            match (body, find_original(reader, body)?) {
                 (EntryBody::Gap(_), _) => format.write_gap(&mut output, cursor, slots, roster),
                 (EntryBody::Delivery(_), Some(_)) if !format.with_aliases => continue,
                 (EntryBody::Delivery(delivery), Some(original)) => {
                     format.write_alias(&mut output, cursor, &delivery.header, original, roster);
                 }
                 (EntryBody::Delivery(delivery), None) => {
-                    message_id = Some(delivery.header.id());
+                    is_renumbered = delivery.header.is_renumbered();
                     let resolve_id = |id| aliases.resolve_id(reader, cursor.position(), id);
-                    citation_range = format.write_line(&mut output, cursor, |output| {
+                    format.write_line(&mut output, cursor, |output| {
                         writer.write_delivery(output, cursor, delivery, roster, format.with_header, resolve_id)
                     })?;
                 }
             }
             let body = is_shared.then(|| Box::new(detach_body(body)));
-            records.push(Record { cursor, slots, message_id, body, byte_range: start..output.len(), citation_range });
+            records.push(Record { cursor, slots, is_renumbered, body, byte_range: start..output.len() });
         }
         Ok(Self { format, start_position: range.start.position(), end, records, bytes: output.into() })
     }
@@ -211,44 +198,6 @@ impl Chunk {
         let count_before =
             |cursor: Cursor| self.records.partition_point(|record| record.cursor.position() <= cursor.position());
         &self.records[count_before(range.start)..count_before(range.end)]
-    }
-}
-
-#[derive(Default)]
-pub struct ChunkCache {
-    chunks: VecDeque<Arc<Chunk>>,
-    byte_count: usize,
-    /// The format and the start position of each shared read in progress.
-    read_locks: Vec<(Format, u64, Weak<Mutex<()>>)>,
-}
-
-impl ChunkCache {
-    /// Returns the lock of the shared read after `after`, so that one stream runs it and the others find its chunk.
-    pub fn get_read_lock(&mut self, format: Format, after: Cursor) -> Arc<Mutex<()>> {
-        self.read_locks.retain(|(.., lock)| lock.strong_count() > 0);
-        let entry = self.read_locks.iter().find(|entry| (entry.0, entry.1) == (format, after.position()));
-        entry.and_then(|(.., lock)| lock.upgrade()).unwrap_or_else(|| {
-            let lock = Arc::default();
-            self.read_locks.push((format, after.position(), Arc::downgrade(&lock)));
-            lock
-        })
-    }
-
-    pub fn find(&self, format: Format, after: Cursor) -> Option<Arc<Chunk>> {
-        let mut chunks = self.chunks.iter().rev();
-        chunks
-            .find(|chunk| {
-                chunk.format == format && (chunk.start_position..chunk.end.position()).contains(&after.position())
-            })
-            .cloned()
-    }
-
-    pub fn insert(&mut self, chunk: Arc<Chunk>) {
-        self.byte_count += chunk.bytes.len();
-        self.chunks.push_back(chunk);
-        while self.byte_count > MAX_CACHE_BYTES || self.chunks.len() > MAX_CACHE_CHUNKS {
-            self.byte_count -= self.chunks.pop_front().map_or(0, |chunk| chunk.bytes.len());
-        }
     }
 }
 

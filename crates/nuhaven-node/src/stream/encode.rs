@@ -2,7 +2,7 @@
 //!
 //! It runs once per delivered message, so it writes `nuhaven_client::types::Delivery` directly, without allocating.
 
-use std::{borrow::Cow, io::Write, ops::Range};
+use std::{borrow::Cow, io::Write};
 
 use jiff::fmt::temporal::DateTimePrinter;
 pub use nuhaven_client::{convert_timestamp as to_timestamp, get_content_type};
@@ -22,7 +22,7 @@ pub struct DeliveryWriter {
 }
 
 impl DeliveryWriter {
-    /// Without the header, `prev` and `links` hold the results of `resolve_id`. Returns their location in `output`.
+    /// Without the header, `prev` and `links` hold the results of `resolve_id`.
     pub fn write_delivery(
         &mut self,
         output: &mut Vec<u8>,
@@ -31,8 +31,11 @@ impl DeliveryWriter {
         roster: &Roster,
         with_header: bool,
         resolve_id: impl Fn(MessageRef) -> Result<MessageId, ReadError>,
-    ) -> Result<Range<usize>, ReadError> {
+    ) -> Result<(), ReadError> {
         let Delivery { header, payload, notes } = delivery;
+        let renumbered_seq = header.is_renumbered().then(|| header.slot().seq);
+        let original = header.is_carrier().then(|| header.to_original());
+        let header = original.as_ref().unwrap_or(header);
         let slot = header.slot();
         let select_links = |is_unverified: bool| {
             let links = header.links().enumerate();
@@ -49,14 +52,16 @@ impl DeliveryWriter {
         json.write_raw(r#"{"cursor":""#).write_cursor(cursor);
         json.write_raw(r#"","id":"#).write_hex(&header.id().0);
         json.write_raw(r#","sender":"#).write_value(&get_member_name(roster, slot.sender));
-        json.write_raw(r#","seq":""#).write_value(&{ slot.seq.0 });
-        let citations_start = json.write_raw(r#"","prev":"#).0.len();
-        match header.prev() {
+        json.write_raw(r#","seq":""#).write_value(&{ renumbered_seq.unwrap_or(slot.seq).0 });
+        if renumbered_seq.is_some() {
+            json.write_raw(r#"","origin_seq":""#).write_value(&{ slot.seq.0 });
+        }
+        json.write_raw(r#"","prev":"#);
+        match header.prior() {
             Some(prev) => json.write_hex(&resolve_id(prev)?.0),
             None => json.write_value(&()),
         }
         json.write_raw(r#","links":"#).write_ids(self.links.iter().copied());
-        let citations = citations_start..json.0.len();
         json.write_raw(r#","sender_id":"#).write_value(&slot.sender.0);
         self.timestamp.write_time(json.write_raw(r#","timestamp":"#), header.timestamp_micros());
         self.delivered_at.write_time(json.write_raw(r#","delivered_at":"#), notes.delivered_at_micros);
@@ -80,7 +85,7 @@ impl DeliveryWriter {
             json.write_raw("\"");
         }
         json.write_raw("}");
-        Ok(citations)
+        Ok(())
     }
 }
 

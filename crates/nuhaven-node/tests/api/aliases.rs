@@ -1,4 +1,4 @@
-//! Updates that were signed twice, and links that a node could not check.
+//! Updates that an earlier release signed twice, and links that a node could not check.
 
 use nuhaven_client::types::{Checkpoint, Delivery, StreamLine};
 use nuhaven_proto::message::{Content, Message};
@@ -7,7 +7,6 @@ use reqwest::blocking::RequestBuilder;
 
 use crate::history::{Incarnation, damage_bytes, get_id, write_deliveries};
 use crate::network::{Network, RequestExt};
-use crate::retries::prune_message;
 
 pub fn create_plain(message: &Message) -> (&Message, DeliveryNotes) {
     (message, DeliveryNotes::default())
@@ -77,9 +76,7 @@ fn every_cited_id_has_appeared_earlier_and_the_header_stays_verifiable() {
     let read_last = |request: RequestBuilder| request.read_deliveries().last().unwrap();
     assert_citations(node.get(&format!("/v1/messages/{}?header=false", get_id(&successor))).expect_json(200), &first);
     assert_citations(read_last(node.get("/v1/deliveries")), &first);
-    for seen in [&first, &second] {
-        assert_citations(read_last(node.resume(&create_checkpoint(seen), "")), seen);
-    }
+    assert_citations(read_last(node.resume(&create_checkpoint(&first), "")), &first);
     let signed = read_last(node.get("/v1/deliveries?header=true"));
     signed.check_header().unwrap();
     assert_citations(signed, &second);
@@ -96,41 +93,6 @@ fn same_key_with_other_content_stays_a_message() {
     node.start();
     assert_eq!(node.get("/v1/deliveries?aliases=true").read_ids(), [get_id(&first), get_id(&second)]);
     assert_eq!(node.resume(&create_checkpoint(&second), "").read_ids(), [get_id(&first)]);
-}
-
-#[test]
-fn failover_between_opposite_orders_yields_the_update_once() {
-    let mut network = Network::create(4, |_| {});
-    let copies = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
-    let other = Incarnation::new(&network, 2, 3).sign_text("other");
-    for (index, node) in network.nodes[..2].iter_mut().enumerate() {
-        let (first, second) = (&copies[index], &copies[1 - index]);
-        write_deliveries(node, &[create_plain(first), create_plain(&other), create_copy(second, first)]);
-        node.start();
-        for (seen, unseen) in [(first, second), (second, first)] {
-            assert_eq!(node.resume(&create_checkpoint(seen), "").read_ids(), [get_id(&other)]);
-            let pairs = read_id_pairs(node.resume(&create_checkpoint(seen), "aliases=true"));
-            assert!(pairs.len() == 2 && pairs.contains(&(get_id(unseen), Some(get_id(seen)))), "{pairs:?}");
-        }
-    }
-}
-
-#[test]
-fn failover_waits_until_the_node_has_the_copy_that_the_client_saw() {
-    let mut network = Network::create(6, |_| {});
-    let [seen, unseen] = [1, 2].map(|number| Incarnation::new(&network, 5, number).sign_text("closed"));
-    write_deliveries(&network.nodes[0], &[create_plain(&unseen)]);
-    for node in &network.nodes[1..] {
-        write_deliveries(node, &[create_plain(&seen), create_copy(&unseen, &seen)]);
-    }
-    network.nodes[0].start();
-    let mut lines =
-        network.nodes[0].resume(&create_checkpoint(&seen), "follow=true&aliases=true").read_lines().take(30);
-    assert!(matches!(lines.next(), Some(StreamLine::Heartbeat(heartbeat)) if heartbeat.lag_ms > 1000));
-    network.start_stopped_nodes();
-    let line = lines.find(|line| !matches!(line, StreamLine::Heartbeat(_)));
-    let Some(StreamLine::Alias(alias)) = line else { panic!("expected an alias, found {line:?}") };
-    assert_eq!((alias.id, alias.duplicate_of), (get_id(&unseen), get_id(&seen)));
 }
 
 #[test]
@@ -204,107 +166,22 @@ fn unrepairable_copy_is_one_gap_and_blocks_no_read() {
         assert_eq!(read_lines(node.get("/v1/deliveries?last=2")).last(), expected.last());
         let intact_id = get_id(&copies[1 - damaged_index]);
         assert_eq!(node.get(&format!("/v1/messages/{intact_id}/replies")).read_ids(), [get_id(&reply)]);
-        // A client that got the second copy at another node does not get the first as a record.
-        let lines = read_lines(node.resume(&create_checkpoint(&copies[1]), "aliases=true"));
-        assert!(!lines.contains(&format!("{first_id} []")), "{lines:?}");
     }
 }
 
-/// These ranges separate the first two results of [`sign_timed_copy`].
-const UNTIL_FILTER: &str = "until=1970-01-01T00:00:15Z";
-const SINCE_FILTER: &str = "since=1970-01-01T00:00:15Z";
-
-/// Signs the same update in incarnation `number`, with a timestamp of 10 s times `number`.
-fn sign_timed_copy(network: &Network, sender: u16, number: u32) -> Message {
-    let mut sender = Incarnation::new(network, sender, number);
-    sender.draft.timestamp_micros = u64::from(number) * 10_000_000;
-    sender.sign_text("closed")
-}
-
 #[test]
-fn time_filter_selects_the_same_copy_in_either_order() {
+fn time_range_does_not_change_which_copy_is_the_record() {
     let mut network = Network::create(4, |_| {});
-    let copies = [1, 2, 3].map(|number| sign_timed_copy(&network, 2, number));
-    let [original, retry, last_retry] = &copies;
-    let (until, since) = (UNTIL_FILTER, SINCE_FILTER);
-    for (node, [first, second]) in network.nodes.iter_mut().zip([[original, retry], [retry, original]]) {
-        write_deliveries(node, &[create_plain(first), create_copy(second, first), create_copy(last_retry, first)]);
-        node.start();
-        for (filter, expected, skipped) in [(until, original, retry), (since, retry, original)] {
-            for query in ["", "&last=1", "&last=5"] {
-                assert_eq!(node.get(&format!("/v1/deliveries?{filter}{query}")).read_ids(), [get_id(expected)]);
-            }
-            // A filtered checkpoint also covers the copies that its filter has skipped.
-            assert_eq!(node.resume(&create_checkpoint(skipped), filter).read_ids(), [get_id(expected)]);
-            assert!(node.resume(&create_checkpoint(expected), filter).read_ids().is_empty());
-        }
-        assert!(node.resume(&create_checkpoint(last_retry), since).read_ids().is_empty());
-        let expected = [(get_id(retry), None), (get_id(last_retry), Some(get_id(retry)))];
-        assert_eq!(read_id_pairs(node.get(&format!("/v1/deliveries?{since}&aliases=true"))), expected);
-    }
-}
-
-/// Node 0 is running, and has an original, a retry in a later segment, and a reply to the retry.
-fn start_node_with_timed_copies() -> (Network, [Message; 3]) {
-    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 8);
-    let [original, retry] = [1, 2].map(|number| sign_timed_copy(&network, 1, number));
-    let mut sender = Incarnation::new(&network, 1, 3);
-    sender.draft.timestamp_micros = 30_000_000;
-    let reply = sender.sign_reply("confirmed", &[&retry]);
-    network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&original)]));
-    network.start_stopped_nodes();
-    (0..48).for_each(|_| drop(network.nodes[0].publish([0; 65_536])));
-    for node in &mut network.nodes {
-        node.stop();
-        write_deliveries(node, &[create_copy(&retry, &original), create_plain(&reply)]);
-    }
-    network.start_stopped_nodes();
-    (network, [original, retry, reply])
-}
-
-#[test]
-fn pruned_alias_that_a_time_range_may_select_is_not_skipped() {
-    let (network, [original, retry, reply]) = start_node_with_timed_copies();
-    let (node, mut checkpoint) = (&network.nodes[0], create_checkpoint(&original));
-    checkpoint.advance(1, reply.header().slot().seq.0);
-    prune_message(node, &get_id(&retry));
-    assert!(node.resume(&checkpoint, "sender=node-0001").read_ids().is_empty());
-    let query = format!("sender=node-0001&{SINCE_FILTER}");
-    node.resume(&checkpoint, &query).expect_problem(410, "pruned");
-    checkpoint.advance(1, retry.header().slot().seq.0);
-    assert!(node.resume(&checkpoint, &query).read_ids().is_empty());
-}
-
-#[test]
-#[should_panic(expected = "known issue Q37")]
-fn known_issue_q37_time_range_omits_a_retry_whose_original_is_pruned() {
-    let (network, [original, retry, _]) = start_node_with_timed_copies();
-    let node = &network.nodes[0];
-    let has_retry =
-        || node.get(&format!("/v1/deliveries?sender=node-0001&{SINCE_FILTER}")).read_ids().contains(&get_id(&retry));
-    assert!(has_retry(), "precondition: the retry is the record");
-    prune_message(node, &get_id(&original));
-    node.get(&format!("/v1/messages/{}", get_id(&retry))).expect_status(200);
-    assert!(has_retry(), "known issue Q37");
-}
-
-#[test]
-#[should_panic(expected = "known issue Q41")]
-fn known_issue_q41_reply_cites_the_copy_outside_the_time_range() {
-    let (network, [_, retry, reply]) = start_node_with_timed_copies();
-    let request = network.nodes[0].get(&format!("/v1/deliveries?sender=node-0001&{SINCE_FILTER}"));
-    let records = Vec::from_iter(request.read_deliveries());
-    assert_eq!([&records[0].id, &records[1].id], [&get_id(&retry), &get_id(&reply)], "precondition: the records");
-    assert_eq!(records[1].links, [get_id(&retry)], "known issue Q41");
-}
-
-#[test]
-#[should_panic(expected = "known issue Q42")]
-fn known_issue_q42_adjacent_time_ranges_return_an_update_twice() {
-    let (network, [original, retry, _]) = start_node_with_timed_copies();
-    let read_ids = |filter| network.nodes[0].get(&format!("/v1/deliveries?sender=node-0001&{filter}")).read_ids();
-    let mut ids = [UNTIL_FILTER, SINCE_FILTER].map(read_ids).concat();
-    ids.retain(|id| [get_id(&original), get_id(&retry)].contains(id));
-    assert!(!ids.is_empty(), "precondition: a range returns the update");
-    assert_eq!(ids.len(), 1, "known issue Q42");
+    let [original, retry] = [1, 2].map(|number| {
+        let mut sender = Incarnation::new(&network, 2, number);
+        sender.draft.timestamp_micros = u64::from(number) * 10_000_000;
+        sender.sign_text("closed")
+    });
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[create_plain(&original), create_copy(&retry, &original)]);
+    node.start();
+    let read_range =
+        |name| read_id_pairs(node.get(&format!("/v1/deliveries?aliases=true&{name}=1970-01-01T00:00:15Z")));
+    assert_eq!(read_range("until"), [(get_id(&original), None)]);
+    assert_eq!(read_range("since"), [(get_id(&retry), Some(get_id(&original)))]);
 }

@@ -6,12 +6,15 @@ use std::{thread, time::Duration};
 
 use nuhaven_client::types::{Checkpoint, LogEnd, Receipt, StreamLine};
 use nuhaven_client::{Client, Event, Start, StreamOptions, Subscription, SubscriptionOptions};
+use nuhaven_node::files::{read_key, read_roster};
+use nuhaven_proto::message::CarrierDraft;
 use nuhaven_proto::storage::{DeliveryNotes, Gap, Record};
 use nuhaven_proto::types::{MemberId, Seq, Slot};
 use nuhaven_store::{FileId, FileSystem, MemoryFileSystem};
+use reqwest::Method;
 
 use crate::history::{Incarnation, append_records, get_id, write_deliveries};
-use crate::network::{Network, RequestExt, run_async};
+use crate::network::{Network, RequestExt, run_async, wait_until};
 
 #[test]
 fn node_accepts_its_own_checkpoint_above_8_mib() {
@@ -50,22 +53,62 @@ fn checkpoint_after_a_cursor_has_only_the_changed_entries() {
 }
 
 #[test]
-#[should_panic(expected = "known issue Q4")]
-fn known_issue_q4_checkpoint_size_does_not_depend_on_past_incarnations() {
-    let [young_size, old_size] = [100, 1000].map(|incarnation_count| {
-        let mut network = Network::create(4, |_| {});
-        let mut sender = Incarnation::new(&network, 2, 1);
-        let sign_after_restart = |number: u32| {
-            sender.draft.slot.seq = Seq::new(1, number, 0);
-            sender.sign_text(&number.to_string())
-        };
-        let messages: Vec<_> = (1..=incarnation_count).map(sign_after_restart).collect();
-        let node = &mut network.nodes[0];
-        write_deliveries(node, &messages.iter().map(|message| (message, DeliveryNotes::default())).collect::<Vec<_>>());
-        node.start();
-        node.get("/v1/checkpoint?provisional=true").expect_status(200).bytes().unwrap().len()
+fn last_does_not_count_carriers_of_recorded_updates() {
+    let mut network = Network::create(4, |_| {});
+    let mut sender = Incarnation::new(&network, 2, 1);
+    let originals = ["closed", "open"].map(|text| sender.sign_text(text));
+    let seq = Seq::new(1, Seq::MIN_TERM, 0);
+    let draft = CarrierDraft { seq, prev: None, is_renumbered: true, original: &originals[1] };
+    let carrier = draft.sign(&read_key(&network.nodes[2].config.key_file).unwrap()).unwrap();
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &originals.each_ref().map(|message| (message, DeliveryNotes::default())));
+    write_deliveries(node, &[(&carrier, DeliveryNotes { is_repeat: true, ..DeliveryNotes::default() })]);
+    node.start();
+    for last in 0..=2 {
+        let expected = &originals.each_ref().map(get_id)[2 - last..];
+        for query in ["aliases=false", "aliases=true", "sender=node-0002"] {
+            assert_eq!(node.get(&format!("/v1/deliveries?last={last}&{query}")).read_ids(), expected);
+        }
+        let LogEnd { checkpoint, .. } =
+            node.get(&format!("/v1/checkpoint?last={last}&provisional=true")).expect_json(200);
+        assert_eq!(node.resume(&checkpoint, "").read_ids(), expected);
+    }
+}
+
+#[test]
+fn checkpoint_has_one_entry_after_100_restarts_and_roster_versions() {
+    let mut network = Network::start(4, |_| {});
+    let mut roster = read_roster(&network.nodes[0].config.roster_file).unwrap();
+    let mut ids = Vec::new();
+    for _ in 0..100 {
+        roster = roster.create_successor(network.spec.derive_authority_seed(), |_| {}).unwrap();
+        for node in &network.nodes {
+            node.request(Method::PUT, "/v1/roster").body(roster.encode()).expect_status(200);
+        }
+        ids.push(network.nodes[0].publish("after a roster version"));
+        network.nodes[0].stop();
+        network.start_stopped_nodes();
+        ids.push(network.nodes[0].publish("after a restart"));
+    }
+    let mut checkpoint = Checkpoint::default();
+    for (node, expected_ids) in network.nodes.iter().zip(ids.chunks(50)) {
+        node.wait_for_delivery(&ids[199]);
+        let lines = node.resume(&checkpoint, "ancestors=true&limit=50").read_lines();
+        let lines = lines.inspect(|line| _ = checkpoint.add_line(line));
+        let read_ids =
+            lines.filter_map(|line| if let StreamLine::Delivery(record) = line { Some(record.id) } else { None });
+        assert_eq!(Vec::from_iter(read_ids), expected_ids);
+    }
+    let node = &network.nodes[1];
+    wait_until("a compacted checkpoint", || {
+        let LogEnd { checkpoint, .. } = node.get("/v1/checkpoint?ancestors=true").expect_json(200);
+        checkpoint.entries().count() == 1
     });
-    assert!(old_size < 2 * young_size, "known issue Q4: the checkpoint grew from {young_size} to {old_size} bytes");
+    node.resume(&checkpoint, "ancestors=true").read_lines().for_each(|line| assert!(!checkpoint.add_line(&line)));
+    assert_eq!(checkpoint.entries().count(), 1);
+    assert!(network.nodes.iter().all(|node| node.resume(&checkpoint, "").read_lines().count() == 0));
+    // A client of release 0.6.0 refuses the field `ancestors`.
+    assert!(!node.get("/v1/checkpoint").expect_status(200).text().unwrap().contains("ancestors"));
 }
 
 #[test]
@@ -183,7 +226,7 @@ fn storage_failure_does_not_make_the_end_of_a_recovering_log_the_present() {
     network.nodes[0].file_system.set_capacity(Some(0));
     network.nodes[1..].iter_mut().for_each(|node| node.start());
     let node = &network.nodes[0];
-    crate::network::wait_until("a storage failure", || {
+    wait_until("a storage failure", || {
         node.get("/v1/status").expect_json::<serde_json::Value>(200)["state"] == "cut_off"
     });
     node.get("/v1/checkpoint").expect_problem(503, "recovering");

@@ -46,10 +46,9 @@ impl Incarnation {
     pub fn sign_reply(&mut self, text: &str, cited: &[&Message]) -> Message {
         self.sign_content(Content {
             links: cited.iter().map(|message| message.header().reference()).collect(),
-            content_type: String::new(),
             key_hash: KeyHash::from_key(text.as_bytes()),
             payload: text.to_owned().into(),
-            request_digest: None,
+            ..Content::default()
         })
     }
 }

@@ -24,6 +24,7 @@ mod restored_updates;
 mod retries;
 mod saved_keys;
 mod stalls;
+mod streams;
 mod unreadable_queue;
 mod upgrade;
 mod verification;

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod command;
 mod consumer;
+mod end;
 mod output_file;
 mod pipe;
 mod start;
@@ -18,11 +19,11 @@ use tokio::time::sleep;
 
 use crate::connection::NodeArguments;
 use crate::output::{escape_line, flush_stdout, print_diagnostic};
-use crate::record::get_seq_range;
 use crate::selection::{FieldArguments, FilterArguments};
 use crate::signals::listen_for_shutdown;
 use checkpoint::{CheckpointFile, Position};
 use consumer::Consumer;
+use end::Remainder;
 pub use start::warn_if_incomplete;
 use start::{get_end_checkpoint, get_start_checkpoint, is_pruned};
 
@@ -92,12 +93,11 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         Some(log) => Some(log.get_end()),
         None => Some(get_end_checkpoint(&clients).await?),
     };
-    let (end_state, end_checkpoint) = end.as_ref().map(|end| (end.state, &end.checkpoint)).unzip();
-    if let Some(end) = end_checkpoint.as_ref().filter(|end| end.entries().next().is_none()) {
+    if let Some(end) = end.as_ref().map(|end| &end.checkpoint).filter(|end| end.entries().next().is_none()) {
         // No stream is opened for an empty log, but the next run must continue from here.
         checkpoint.federation = checkpoint.federation.take().or_else(|| end.federation.clone());
     }
-    let mut unseen_entries = end_checkpoint.as_ref().map(|end| end.entries().peekable());
+    let mut remainder = end.map(Remainder::new);
     let options = SubscriptionOptions {
         payload: !fields.no_payload,
         header: fields.header,
@@ -116,9 +116,13 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let forward_records = async {
         let (mut delivery_count, mut is_stopping) = (0, false);
         while limit != Some(delivery_count) && !is_stopping {
-            if let Some(entries) = &mut unseen_entries {
-                while entries.next_if(|entry| position.checkpoint().contains(entry.sender_id, entry.seq)).is_some() {}
-                if entries.peek().is_none() {
+            if let Some(remainder) = &mut remainder
+                && remainder.may_be_empty(position.checkpoint())
+            {
+                let mut compacted = position.checkpoint().clone();
+                let is_empty = position.save_during(remainder.confirm_empty(&mut compacted, &reporter.options)).await?;
+                position.update_checkpoint(|checkpoint| *checkpoint = compacted);
+                if is_empty {
                     break;
                 }
             }
@@ -140,10 +144,10 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                 event => event.map_err(|error| anyhow!("{error}"))?,
             };
             // A subscription leaves a node only for a healthy one, but the node of `end` may be the only one with its records.
-            if let (Event::Heartbeat(Heartbeat { state, lag_ms }), Some(end)) = (&event, &end)
+            if let (Event::Heartbeat(Heartbeat { state, lag_ms }), Some(Remainder { end, .. })) = (&event, &remainder)
                 && !reporter.options.is_healthy(*state, *lag_ms)
             {
-                subscription.switch_node(&end.url);
+                subscription.switch_node(end.client.url());
             }
             let Some(record) = reporter.handle_event(event) else {
                 if position.checkpoint() != subscription.checkpoint() {
@@ -162,15 +166,15 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                     break;
                 }
             }
-            let (sender_id, seqs) = get_seq_range(&record).expect("handle_event returns only records");
-            position.update_checkpoint(|checkpoint| checkpoint.advance(sender_id, *seqs.end()));
+            position.update_checkpoint(|checkpoint| _ = checkpoint.add_line(&record));
             delivery_count += u64::from(matches!(record, StreamLine::Delivery(_)));
         }
         Ok(())
     };
     let result = forward_records.await;
     position.save_checkpoint().and(result)?;
-    ensure!(end_state != Some(NodeState::Recovering), "the node is recovering, so the output may lack messages");
+    let is_recovering = remainder.is_some_and(|remainder| remainder.end.state == NodeState::Recovering);
+    ensure!(!is_recovering, "the node is recovering, so the output may lack messages");
     Ok(())
 }
 

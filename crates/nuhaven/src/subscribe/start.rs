@@ -7,17 +7,11 @@ use futures_util::stream::{FuturesOrdered, FuturesUnordered, Stream, StreamExt};
 use nuhaven_client::types::{Checkpoint, LastSeen, NodeState, SEQ_INDEX_BITS, Status};
 use nuhaven_client::{Client, Filter, Start, StreamOptions, SubscriptionOptions};
 
+use super::end::LogEnd;
 use crate::output::print_diagnostic;
-use crate::record::{get_cursor, get_seq_range};
+use crate::record::get_cursor;
 
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The checkpoint of the whole log of one node.
-pub struct LogEnd {
-    pub url: String,
-    pub state: NodeState,
-    pub checkpoint: Checkpoint,
-}
 
 /// The log in which `--last` has counted records.
 pub struct CountedLog {
@@ -32,15 +26,15 @@ impl CountedLog {
     /// Returns the end of this log. Another node may lack the counted records, and may never deliver them.
     pub fn get_end(&self) -> LogEnd {
         let mut checkpoint = self.end.clone();
-        self.records.entries().for_each(|LastSeen { sender_id, seq }| checkpoint.advance(sender_id, seq));
-        LogEnd { url: self.client.url().to_owned(), state: self.state, checkpoint }
+        self.records.entries().for_each(|LastSeen { sender_id, seq, .. }| checkpoint.advance(sender_id, seq));
+        LogEnd { client: self.client.clone(), state: self.state, checkpoint }
     }
 
     /// Returns `checkpoint` with the records before `end` that the node has pruned since, or `None` if it lacks none.
     /// They no longer count among the last ones, unless the subscriber has returned an earlier record.
     pub async fn skip_pruned_records(&self, checkpoint: &Checkpoint) -> Option<Checkpoint> {
         let mut advanced = checkpoint.clone();
-        for LastSeen { sender_id, seq } in self.client.get_checkpoint(u64::MAX).await.ok()?.checkpoint.entries() {
+        for LastSeen { sender_id, seq, .. } in self.client.get_checkpoint(u64::MAX).await.ok()?.checkpoint.entries() {
             if let Some(end_seq) = self.end.get_last_seq(sender_id, seq) {
                 advanced.advance(sender_id, seq.min(end_seq));
             }
@@ -110,7 +104,7 @@ pub async fn get_end_checkpoint(clients: &[Client]) -> Result<LogEnd> {
             }
             result => result,
         };
-        let end = LogEnd { url: client.url().to_owned(), state: status.state, checkpoint: end?.checkpoint };
+        let end = LogEnd { client: client.clone(), state: status.state, checkpoint: end?.checkpoint };
         Ok((status, end))
     };
     let responses: FuturesOrdered<_> = clients.iter().map(&read_node).collect();
@@ -160,20 +154,19 @@ async fn read_checkpoint(
     let first_options = StreamOptions { aliases: Some(with_aliases), limit: Some(1), ..options.clone() };
     let first_line = client.stream_deliveries(&Start::Last(record_count), first_options).await?.next_event().await?;
     let Some(first_cursor) = first_line.as_ref().and_then(get_cursor) else { return Ok(end.clone()) };
-    // Each incarnation is rewound to its first record from there on. That includes aliases, because a node omits a
-    // message if the checkpoint contains its alias.
+    // Each incarnation is rewound to its first record from there on.
     let mut stream = client.stream_deliveries(&Start::After(first_cursor.to_owned()), options).await?;
     let (mut first_seqs, mut next_line) = (BTreeMap::new(), first_line);
     while let Some(line) = next_line {
         next_line = stream.next_event().await?;
-        if let Some((sender_id, seqs)) = get_seq_range(&line) {
+        if let Some((sender_id, seqs)) = line.get_seq_range() {
             first_seqs.entry((sender_id, seqs.start() >> SEQ_INDEX_BITS)).or_insert(*seqs.start());
             records.advance(sender_id, *seqs.end());
         }
     }
     let mut checkpoint = Checkpoint::default();
     checkpoint.federation.clone_from(&end.federation);
-    for LastSeen { sender_id, seq } in end.entries() {
+    for LastSeen { sender_id, seq, .. } in end.entries() {
         match first_seqs.get(&(sender_id, seq >> SEQ_INDEX_BITS)) {
             None => checkpoint.advance(sender_id, seq),
             Some(first_seq) if first_seq.is_multiple_of(1 << SEQ_INDEX_BITS) => {}

@@ -73,6 +73,16 @@ fn examples_ignore_proxy_variables() {
 }
 
 #[test]
+fn examples_refuse_plain_http_beyond_loopback() {
+    for name in ["curl.sh", "publish.py", "subscribe.py"] {
+        let mut command = Command::new(format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR")));
+        // The port is invalid, so not even a faulty example opens a connection.
+        command.env("NUHAVEN_TOKEN", "token").args(["http://localhost.invalid:port", "/dev/null"]);
+        Process::spawn(&mut command, b"").expect_failure("unencrypted");
+    }
+}
+
+#[test]
 fn python_subscriber_stays_in_the_federation_of_a_node_that_has_pruned() {
     let pruning = Testnet::start_with(1, |node| {
         let mut config = nuhaven_node::Config::load(&node.config).unwrap();

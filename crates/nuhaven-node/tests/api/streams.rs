@@ -1,0 +1,361 @@
+//! Checkpoints with carriers and `ancestors` marks, on logs without a running node.
+
+use std::{sync::Arc, time::Duration};
+
+use nuhaven_client::types::{Checkpoint, Delivery, Heartbeat, NodeState, StreamLine};
+use nuhaven_node::files::{read_key, read_roster};
+use nuhaven_node::stream::{AliasResolver, DeliveryStream, NodeView, Output, StreamError, StreamOptions};
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::message::{CarrierDraft, Content, Draft, Message, Prior};
+use nuhaven_proto::roster::Roster;
+use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Storage};
+use nuhaven_proto::types::{MemberId, Now, Seq, Slot};
+use nuhaven_store::{Filter, Flusher, MemoryFileSystem, Reader, Writer};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::history::get_id;
+use crate::network::Network;
+
+/// Signs the messages of member 0.
+struct Sender {
+    key: NodeKey,
+    roster: Arc<Roster>,
+    /// The next original.
+    draft: Draft,
+    updates: Vec<Message>,
+}
+
+impl Sender {
+    fn new() -> Self {
+        let network = Network::create(1, |_| {});
+        let config = &network.nodes[0].config;
+        let roster = read_roster(&config.roster_file).unwrap().roster().clone();
+        let slot = Slot { sender: MemberId(0), seq: Seq::new(1, Seq::MIN_TERM + 1, 0) };
+        let draft = Draft { federation: roster.federation, slot, ..Draft::default() };
+        Self { key: read_key(&config.key_file).unwrap(), roster, draft, updates: Vec::new() }
+    }
+
+    fn sign_update(&mut self, payload_size: usize) -> Message {
+        let content_type = ["text/plain", "image/png"][self.updates.len() % 2].to_owned();
+        self.draft.content = Content { content_type, payload: vec![0; payload_size].into(), ..Content::default() };
+        let message = self.draft.sign(&self.key).unwrap();
+        (self.draft.prev, self.draft.prior) = (Some(message.header().reference()), Prior::Prev);
+        self.draft.slot = self.draft.slot.with_index(self.draft.slot.end());
+        self.updates.push(message.clone());
+        message
+    }
+
+    /// Opens the next term, and returns the carriers of the last `carrier_count` updates.
+    fn restart(&mut self, carrier_count: usize, is_renumbered: bool) -> Vec<Message> {
+        let term = self.draft.slot.seq.term() + 2;
+        self.draft.slot.seq = Seq::new(1, term + 1, 0);
+        let first_index = self.updates.len() - carrier_count;
+        let mut prev = first_index.checked_sub(1).map(|index| self.updates[index].header().reference());
+        let mut carriers = Vec::new();
+        for (index, original) in (0..).zip(&self.updates[first_index..]) {
+            let draft = CarrierDraft { seq: Seq::new(1, term, index), prev, is_renumbered, original };
+            carriers.push(draft.sign(&self.key).unwrap());
+            prev = carriers.last().map(|carrier| carrier.header().reference());
+            (self.draft.prev, self.draft.prior) = (prev, Prior::Other(Some(original.header().reference())));
+        }
+        carriers
+    }
+
+    /// Signs two updates in each of `chain_count` terms.
+    fn sign_chains(&mut self, chain_count: usize) -> Vec<Message> {
+        let sign_chain = |_| {
+            self.restart(0, false);
+            [self.sign_update(0), self.sign_update(0)]
+        };
+        (0..chain_count).flat_map(sign_chain).collect()
+    }
+}
+
+struct Log {
+    writer: Writer,
+    flusher: Flusher,
+    reader: Reader,
+    aliases: AliasResolver,
+    roster: Arc<Roster>,
+    is_stable: bool,
+    now: Duration,
+}
+
+impl Log {
+    fn new(sender: &Sender, messages: &[Message]) -> Self {
+        let config = nuhaven_store::Config { max_bytes: 1 << 20, working_bytes: 0, ..nuhaven_store::Config::new(1) };
+        let (writer, flusher, reader, _) = nuhaven_store::open(MemoryFileSystem::default(), config).unwrap();
+        let (aliases, roster) = (AliasResolver::default(), sender.roster.clone());
+        let mut log = Self { writer, flusher, reader, aliases, roster, is_stable: true, now: Duration::ZERO };
+        log.deliver_messages(messages);
+        log
+    }
+
+    fn deliver_messages(&mut self, messages: &[Message]) {
+        for message in messages {
+            let origin = message.header().origin_slot();
+            let chains = self.reader.list_update_chains(origin.sender);
+            let is_repeat = chains.iter().any(|chain| chain.last.chain() == origin.chain() && chain.last >= origin);
+            self.writer.append(Record::Message(message));
+            self.writer.append(Record::Delivery(message.header(), &DeliveryNotes { is_repeat, ..Default::default() }));
+            self.sync_log();
+        }
+    }
+
+    /// Records a gap from the start of the chain of `last`.
+    fn skip_messages(&mut self, last: &Message) {
+        self.writer.append(Record::Gap(Gap { first_index: 0, last: last.header().slot(), last_id: None }));
+        self.sync_log();
+    }
+
+    fn sync_log(&mut self) {
+        self.writer.start_sync();
+        self.flusher.flush_batches().unwrap();
+        self.flusher.run_maintenance(Now::default()).unwrap();
+    }
+
+    fn open_stream(&self, checkpoint: &Checkpoint, options: StreamOptions) -> Result<DeliveryStream, StreamError> {
+        DeliveryStream::resume(&self.reader, options, checkpoint)
+    }
+
+    /// Returns the lines up to the end of `stream`, or of the next `duration` of virtual time.
+    fn read_lines(&mut self, stream: &mut DeliveryStream, duration: Duration) -> Result<Vec<StreamLine>, StreamError> {
+        let (end_time, mut lines) = (self.now + duration, Vec::new());
+        while self.now < end_time {
+            let heartbeat = Heartbeat { state: NodeState::Ready, lag_ms: 0 };
+            let node = NodeView { now: self.now, heartbeat, roster: &self.roster, is_stable: &|_| self.is_stable };
+            match stream.poll(&self.reader, &self.aliases, &node)? {
+                Output::Lines(bytes) => lines
+                    .extend(bytes.split_inclusive(|&byte| byte == b'\n').map(|line| StreamLine::parse(line).unwrap())),
+                Output::Wait(deadline) => self.now = deadline,
+                Output::End => break,
+            }
+        }
+        Ok(lines)
+    }
+
+    /// Applies a whole stream to `checkpoint`, and returns its ids.
+    fn resume(&mut self, checkpoint: &mut Checkpoint, options: StreamOptions) -> Result<Vec<String>, StreamError> {
+        let lines = self.read_lines(&mut self.open_stream(checkpoint, options)?, Duration::from_secs(60))?;
+        Ok(apply_lines(checkpoint, lines))
+    }
+}
+
+/// Returns the id of each record, and "gap" for each gap.
+fn apply_lines(checkpoint: &mut Checkpoint, lines: Vec<StreamLine>) -> Vec<String> {
+    let ids = lines.into_iter().filter_map(|line| {
+        checkpoint.add_line(&line);
+        match line {
+            StreamLine::Delivery(record) => Some(record.id),
+            StreamLine::Gap(_) => Some("gap".to_owned()),
+            _ => None,
+        }
+    });
+    ids.collect()
+}
+
+fn create_options() -> StreamOptions {
+    StreamOptions { with_ancestors: true, ..StreamOptions::default() }
+}
+
+fn list_ids(messages: &[Message]) -> Vec<String> {
+    messages.iter().map(get_id).collect()
+}
+
+fn read_checkpoint(sender: &Sender, messages: &[Message]) -> Checkpoint {
+    let mut checkpoint = Checkpoint::default();
+    assert_eq!(Log::new(sender, messages).resume(&mut checkpoint, create_options()).unwrap(), list_ids(messages));
+    checkpoint
+}
+
+#[test]
+fn only_a_renumbered_record_differs_from_its_original() {
+    let mut sender = Sender::new();
+    let originals = [sender.sign_update(3), sender.sign_update(3)];
+    let read_lines = |sender: &Sender, messages: &[Message]| {
+        let (mut log, mut options) = (Log::new(sender, messages), StreamOptions::default());
+        options.format.with_header = true;
+        log.read_lines(&mut log.open_stream(&Checkpoint::default(), options).unwrap(), Duration::MAX).unwrap()
+    };
+    let expected = read_lines(&sender, &originals);
+    let carriers = sender.restart(2, false);
+    assert_eq!(read_lines(&sender, &carriers), expected);
+
+    let carriers = sender.restart(2, true);
+    let lines = read_lines(&sender, &[&originals[..1], &carriers].concat());
+    let ([_, StreamLine::Delivery(original)], [first, StreamLine::Delivery(record), StreamLine::Progress(progress)]) =
+        (&expected[..], &lines[..])
+    else {
+        panic!("expected two records and a heartbeat, found {lines:?}");
+    };
+    let (seq, cursor) = (carriers[1].header().slot().seq.0, record.cursor.clone());
+    assert_eq!(
+        (first, record),
+        (&expected[0], &Delivery { seq, origin_seq: Some(original.seq), cursor, ..original.clone() })
+    );
+    assert_eq!(Vec::from_iter(progress.last_seen.iter().map(|entry| entry.seq)), [original.seq]);
+    record.check_header().unwrap();
+    assert!(Delivery { origin_seq: None, ..record.clone() }.check_header().is_err());
+    assert!(Delivery { origin_seq: Some(seq), ..record.clone() }.check_header().is_err());
+}
+
+/// Three logs record the updates of one sender from different slots, and lag by different amounts. Three clients read
+/// a few lines at a time from any of them: one with marks, one with a filter too, and one that stores only `seq`.
+#[test]
+fn random_failovers_return_each_update_once_and_in_order() {
+    for seed in 0..60 {
+        let (mut random, mut sender) = (StdRng::seed_from_u64(seed), Sender::new());
+        let mut backlogs = [(); 3].map(|()| Vec::new());
+        for _ in 0..12 {
+            let updates = Vec::from_iter((0..random.random_range(1..4)).map(|_| sender.sign_update(0)));
+            let carriers = sender.restart(random.random_range(0..=sender.updates.len().min(5)), random.random());
+            for backlog in &mut backlogs {
+                let stranded_count = random.random_range(0..=carriers.len().min(updates.len()));
+                backlog.extend([&updates[..updates.len() - stranded_count], &carriers].concat());
+            }
+        }
+        let last_update = sender.sign_update(0);
+        backlogs.iter_mut().for_each(|backlog| backlog.push(last_update.clone()));
+        let mut logs = [(); 3].map(|()| Log::new(&sender, &[]));
+        let mut clients = [(); 3].map(|()| (Checkpoint::default(), Vec::new()));
+        for step in (0..100).rev() {
+            let log_index = random.random_range(0..3);
+            let (log, backlog) = (&mut logs[log_index], &mut backlogs[log_index]);
+            let message_count = if step < 5 { backlog.len() } else { random.random_range(0..4).min(backlog.len()) };
+            log.deliver_messages(&Vec::from_iter(backlog.drain(..message_count)));
+            log.is_stable = step < 5 || random.random();
+            for (client_index, (checkpoint, ids)) in clients.iter_mut().enumerate() {
+                let filter = Filter { content_types: vec!["text/plain".into()], ..Filter::default() };
+                let filter = (client_index == 1).then(|| Arc::new(filter));
+                let options =
+                    StreamOptions { filter, follow: true, with_ancestors: client_index < 2, ..Default::default() };
+                let mut stream = log.open_stream(checkpoint, options).unwrap();
+                let mut lines = log.read_lines(&mut stream, Duration::from_secs(3)).unwrap();
+                lines.truncate(if step < 5 { usize::MAX } else { random.random_range(0..6) });
+                for line in lines {
+                    match &line {
+                        StreamLine::Delivery(record) if client_index == 2 => checkpoint.advance(0, record.seq),
+                        _ if client_index == 2 => {}
+                        _ => _ = checkpoint.add_line(&line),
+                    }
+                    ids.extend(if let StreamLine::Delivery(record) = line { Some(record.id) } else { None });
+                }
+            }
+        }
+        let expected = list_ids(&sender.updates);
+        assert_eq!((&clients[0].1, &clients[2].1), (&expected, &expected), "seed {seed}");
+        assert_eq!(clients[1].1, Vec::from_iter(expected.into_iter().step_by(2)), "seed {seed}");
+        assert_eq!([0, 1].map(|index| clients[index].0.entries().count()), [1, 1], "seed {seed}");
+    }
+}
+
+#[test]
+fn marks_need_the_option_and_a_stable_first_update() {
+    let mut sender = Sender::new();
+    let messages = sender.sign_chains(100);
+    let (mut log, mut checkpoint) = (Log::new(&sender, &messages), Checkpoint::default());
+    log.resume(&mut checkpoint, StreamOptions::default()).unwrap();
+    log.is_stable = false;
+    let mut stream = log.open_stream(&checkpoint, StreamOptions { follow: true, ..create_options() }).unwrap();
+    apply_lines(&mut checkpoint, log.read_lines(&mut stream, Duration::from_secs(60)).unwrap());
+    assert_eq!(checkpoint.entries().count(), 100);
+    log.is_stable = true;
+    for _ in 0..3 {
+        apply_lines(&mut checkpoint, log.read_lines(&mut stream, Duration::from_secs(3)).unwrap());
+        assert_eq!(checkpoint.entries().count(), 1);
+        log.deliver_messages(&sender.sign_chains(2));
+    }
+}
+
+#[test]
+fn mark_does_not_cover_a_fork() {
+    let mut sender = Sender::new();
+    let mut messages = sender.sign_chains(1);
+    let prev = sender.draft.prev;
+    let forks = [vec![sender.sign_update(0)], sender.sign_chains(1)].concat();
+    sender.draft.prev = prev;
+    messages.extend(sender.sign_chains(1));
+    let mut checkpoint = read_checkpoint(&sender, &messages);
+    assert_eq!(checkpoint.entries().count(), 1);
+
+    let mut log = Log::new(&sender, &[messages, forks.clone()].concat());
+    assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap(), list_ids(&forks));
+    for _ in 0..2 {
+        assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap(), [""; 0]);
+    }
+}
+
+#[test]
+fn stream_waits_for_a_marked_chain_and_then_refuses_it() {
+    let mut sender = Sender::new();
+    let messages = sender.sign_chains(3);
+    let mut checkpoint = read_checkpoint(&sender, &messages[..5]);
+    let mut log = Log::new(&sender, &messages[..4]);
+    assert!(log.resume(&mut checkpoint, create_options()).unwrap_err().is_pruned());
+    assert_eq!(log.resume(&mut checkpoint, StreamOptions { accept_gap: true, ..create_options() }).unwrap(), [""; 0]);
+
+    let mut stream = log.open_stream(&checkpoint, StreamOptions { follow: true, ..create_options() }).unwrap();
+    let lines = log.read_lines(&mut stream, Duration::from_secs(19)).unwrap();
+    assert!(matches!(lines.last(), Some(StreamLine::Heartbeat(heartbeat)) if heartbeat.lag_ms >= 16_000), "{lines:?}");
+    log.deliver_messages(&messages[4..]);
+    let later_lines = log.read_lines(&mut stream, Duration::from_secs(60)).unwrap();
+    assert_eq!(apply_lines(&mut checkpoint, [lines, later_lines].concat()), list_ids(&messages[5..]));
+}
+
+#[test]
+fn mark_above_a_gap_is_refused_only_for_retained_records() {
+    let mut sender = Sender::new();
+    let messages = sender.sign_chains(3);
+    let checkpoint = read_checkpoint(&sender, &messages[..5]);
+    let (mut returned_log, mut new_log) = (Log::new(&sender, &messages[..2]), Log::new(&sender, &[]));
+    new_log.skip_messages(&messages[1]);
+    for log in [&mut returned_log, &mut new_log] {
+        log.skip_messages(&messages[2]);
+        log.deliver_messages(&messages[3..]);
+    }
+    let expected = list_ids(&messages[5..]);
+    assert_eq!(new_log.resume(&mut checkpoint.clone(), create_options()).unwrap(), expected);
+    assert!(returned_log.open_stream(&checkpoint, create_options()).is_err_and(|error| error.is_pruned()));
+    let options = StreamOptions { accept_gap: true, ..create_options() };
+    assert_eq!(returned_log.resume(&mut checkpoint.clone(), options).unwrap(), expected);
+}
+
+#[test]
+fn mark_covers_pruned_chains_but_no_pruned_successor() {
+    let mut sender = Sender::new();
+    let messages = sender.sign_chains(3);
+    let [old_checkpoint, mut checkpoint] = [5, 6].map(|count| read_checkpoint(&sender, &messages[..count]));
+    let mut log = Log::new(&sender, &messages);
+    for _ in 0..40 {
+        let message = [sender.sign_update(65_536)];
+        log.deliver_messages(&message);
+        assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap(), list_ids(&message));
+    }
+    assert!(log.open_stream(&old_checkpoint, create_options()).is_err_and(|error| error.is_pruned()));
+}
+
+#[test]
+fn gap_over_carriers_is_reported_only_to_a_client_without_a_later_update() {
+    let mut sender = Sender::new();
+    let mut messages = sender.sign_chains(1);
+    let mut log = Log::new(&sender, &messages);
+    log.skip_messages(&sender.restart(2, true)[1]);
+    let mut checkpoint = read_checkpoint(&sender, &messages);
+    messages.push(sender.sign_update(0));
+    log.deliver_messages(&messages[2..]);
+    assert_eq!(log.resume(&mut read_checkpoint(&sender, &messages), create_options()).unwrap(), [""; 0]);
+    assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap(), ["gap".to_owned(), get_id(&messages[2])]);
+    assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap(), [""; 0]);
+    assert_eq!(checkpoint.entries().count(), 1);
+}
+
+#[test]
+fn carrier_that_never_arrives_is_ignored() {
+    let mut sender = Sender::new();
+    let messages = sender.sign_chains(1);
+    let mut checkpoint = Checkpoint::default();
+    checkpoint.advance(0, sender.restart(2, true)[0].header().slot().seq.0);
+    let mut log = Log::new(&sender, &messages);
+    assert_eq!(log.resume(&mut checkpoint, StreamOptions::default()).unwrap(), list_ids(&messages));
+    assert!(log.now >= Duration::from_secs(20), "the stream waited {:?}", log.now);
+}

@@ -1,0 +1,68 @@
+//! The position at which `--no-follow` exits.
+
+use std::collections::VecDeque;
+
+use nuhaven_client::types::{Checkpoint, LastSeen, NodeState};
+use nuhaven_client::{Client, Start, StreamOptions, SubscriptionOptions};
+
+/// The checkpoint of the whole log of one node.
+pub struct LogEnd {
+    pub client: Client,
+    pub state: NodeState,
+    pub checkpoint: Checkpoint,
+}
+
+/// The part of a [`LogEnd`] that a subscriber lacks.
+pub struct Remainder {
+    pub end: LogEnd,
+    unseen_entries: VecDeque<LastSeen>,
+    /// A record below an `ancestors` mark that the mark does not cover.
+    forked_record: Option<(u16, u64)>,
+}
+
+impl Remainder {
+    pub fn new(end: LogEnd) -> Self {
+        Self { unseen_entries: end.checkpoint.entries().collect(), forked_record: None, end }
+    }
+
+    /// Returns whether `checkpoint` has the whole log, provided that its marks cover all earlier updates of their senders.
+    pub fn may_be_empty(&mut self, checkpoint: &Checkpoint) -> bool {
+        while self.unseen_entries.front().is_some_and(|entry| checkpoint.may_contain(entry.sender_id, entry.seq)) {
+            self.unseen_entries.pop_front();
+        }
+        self.forked_record.take_if(|&mut (sender_id, seq)| checkpoint.contains(sender_id, seq));
+        self.unseen_entries.is_empty() && self.forked_record.is_none()
+    }
+
+    /// Lets the node confirm [`Self::may_be_empty`], and adds its marks to `checkpoint`.
+    ///
+    /// After an error, the next run gets both the marks and any forked record.
+    pub async fn confirm_empty(&mut self, checkpoint: &mut Checkpoint, options: &SubscriptionOptions) -> bool {
+        let end = &self.end.checkpoint;
+        let senders = Vec::from_iter(checkpoint.entries().map(|entry| entry.sender_id));
+        if senders.is_sorted_by(|first, second| first < second)
+            && end.entries().all(|entry| checkpoint.contains(entry.sender_id, entry.seq))
+        {
+            return true;
+        }
+        let options = StreamOptions {
+            follow: false,
+            payload: false,
+            limit: Some(1),
+            ancestors: true,
+            filter: options.filter.clone(),
+            ..StreamOptions::default()
+        };
+        let start = Start::Checkpoint(checkpoint.clone());
+        let Ok(mut stream) = self.end.client.stream_deliveries(&start, options).await else { return true };
+        while let Ok(Some(line)) = stream.next_event().await {
+            if let Some((sender_id, seqs)) = line.get_seq_range() {
+                self.forked_record =
+                    Some((sender_id, *seqs.end())).filter(|&(sender_id, seq)| end.contains(sender_id, seq));
+                break;
+            }
+            checkpoint.add_line(&line);
+        }
+        self.forked_record.is_none()
+    }
+}
