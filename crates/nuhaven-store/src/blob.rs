@@ -5,7 +5,7 @@ use nuhaven_proto::storage::EntryKey;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
 use crate::StoreError;
-use crate::record::{Location, to_mirror_reference};
+use crate::record::{Location, StoredMessage, to_mirror_reference};
 use crate::shared::Shared;
 
 /// Returns whether `seq` is that of a blob. No roster has version 0, and no displaced message has this incarnation.
@@ -36,17 +36,20 @@ impl Shared {
         let reference = to_blob_reference(key);
         let read_copy =
             |reference| self.read_open_version(reference, |location| self.load_blob_unless_outage(location));
-        read_copy(reference)?.map_or_else(|| read_copy(to_mirror_reference(reference)), |value| Ok(Some(value)))
+        let stored =
+            read_copy(reference)?.map_or_else(|| read_copy(to_mirror_reference(reference)), |copy| Ok(Some(copy)))?;
+        Ok(stored.map(|[_, value]| value))
     }
 
     /// `None` if it is damaged, unreadable or deleted.
-    pub fn load_blob(&self, location: Location) -> Option<Bytes> {
-        let [checksums, value] = self.read_stored_message(location, true)?;
-        location.is_intact(&checksums, &value, true).then_some(value)
+    pub fn load_blob(&self, location: Location) -> Option<StoredMessage> {
+        self.read_stored_message(location, true).filter(|[checksums, value]| location.is_intact(checksums, value, true))
     }
 
-    fn load_blob_unless_outage(&self, location: Location) -> Result<Option<Bytes>, StoreError> {
-        self.load_blob(location)
-            .map_or_else(|| self.reload_unless_outage(location, || self.load_blob(location)), |value| Ok(Some(value)))
+    fn load_blob_unless_outage(&self, location: Location) -> Result<Option<StoredMessage>, StoreError> {
+        match self.load_blob(location) {
+            None => self.reload_unless_outage(location, || self.load_blob(location)),
+            stored => Ok(stored),
+        }
     }
 }

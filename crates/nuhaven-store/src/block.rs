@@ -45,12 +45,14 @@ pub struct BlockFile {
     pub file: FileId,
     /// Keeps the frames of another file, or of an earlier use of this one, from passing as this file's.
     pub tag: u64,
+    /// The format of the metadata that is written, which is at least 2.
+    pub version: u8,
 }
 
 impl BlockFile {
     /// The journal of the block that will start at `log_offset`.
     pub fn for_journal(log_offset: u64) -> Self {
-        Self { file: FileId::Journal, tag: 2 << 62 | log_offset }
+        Self { file: FileId::Journal, tag: 2 << 62 | log_offset, version: FORMAT_VERSION }
     }
 
     /// Writes and syncs a block at the first sector boundary from file offset `min_offset`, and returns its end.
@@ -83,7 +85,7 @@ impl BlockFile {
         let (data_size, metadata_size) = (chunks.iter().map(|chunk| chunk.len() as u64).sum(), metadata.len() as u64);
         let padded_size = compute_block_size(sector_size, metadata_size, data_size) - 2 * (FRAME_SIZE + metadata_size);
         let frame = Frame {
-            version: FORMAT_VERSION,
+            version: self.version,
             salt,
             offset,
             metadata_size: metadata_size as u32,
@@ -106,7 +108,7 @@ impl From<FileId> for BlockFile {
             FileId::Keys(start, end) => 3 << 62 | (start.rotate_left(31) ^ end),
             _ => 3 << 62,
         };
-        Self { file, tag }
+        Self { file, tag, version: FORMAT_VERSION }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! What those formats remember about pruned copies is decoded in order to skip it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -204,7 +204,7 @@ struct Format2 {
     snapshot: Snapshot,
     pinned_segments: BTreeMap<u64, u64>,
     _pruned_tips: BTreeMap<MemberId, Digest>,
-    discards: Vec<MessageRef>,
+    discards: BTreeSet<MessageRef>,
 }
 
 #[derive(Default, Deserialize)]
@@ -228,7 +228,7 @@ struct Format5 {
     saved_tip: Option<SavedTip>,
 }
 
-pub fn decode_checkpoint(block: &Block) -> Result<StoredCheckpoint, StoreError> {
+pub fn decode_checkpoint(block: &Block) -> Result<StoredCheckpoint<Checkpoint>, StoreError> {
     let mut parts = postcard::Deserializer::from_bytes(&block.metadata);
     let first = Format1::deserialize(&mut parts).map_err(|_| block.to_error())?;
     let second: Format2 = decode_part(block, &mut parts, 2)?;
@@ -261,7 +261,7 @@ pub fn decode_checkpoint(block: &Block) -> Result<StoredCheckpoint, StoreError> 
         },
         ..Checkpoint::default()
     };
-    Ok((log, first.versions, second.discards))
+    Ok(StoredCheckpoint { log, versions: first.versions, discards: second.discards, value_changes: Vec::new() })
 }
 
 /// A checkpoint starts with its frontier, in which every slot is visible.

@@ -35,6 +35,7 @@ mod shared;
 mod state;
 mod tail;
 mod updates;
+mod values;
 mod verify;
 mod version_map;
 mod writer;

@@ -219,7 +219,7 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result
     }
     recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
     recovered.blob_keys.sort_unstable();
-    recovered.entries = state.log.values.clone();
+    recovered.entries = state.log.values.current().clone();
     recovered.recorded = state.log.recorded.clone();
     recovered.frontier = state.log.frontier.clone();
     recovered.unsaved_updates = state.log.legacy_outbox.unsaved.clone();

@@ -8,6 +8,7 @@ use nuhaven_proto::types::{MessageId, MessageRef};
 use crate::entry::StoredEntry;
 use crate::index::{Key, postings::read_candidates, terms::Clause};
 use crate::reader::check_cursor;
+use crate::shared::SEARCH_STEP_ENTRY_COUNT;
 use crate::{Cursor, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOptions, Reader};
 
 /// One read of a table covers at most this many entries.
@@ -111,6 +112,19 @@ impl Reader {
     /// Removes a prefix from `positions` with bounded work, and returns its ids that have a `duplicate_of` note.
     pub fn list_alias_ids(&self, positions: &mut Range<u64>) -> Result<Vec<MessageId>, ReadError> {
         Ok(self.search_aliases(positions, &[Clause::for_all_aliases()])?.into_iter().map(|(alias, _)| alias).collect())
+    }
+
+    /// Removes a prefix from `positions` with bounded work, and counts its retained repeats. It reads no message.
+    pub fn count_repeats(&self, positions: &mut Range<u64>) -> Result<u64, ReadError> {
+        let start = positions.start.max(self.get_oldest_cursor().position).min(positions.end);
+        let Some(entries) =
+            self.shared.read_stored_entries(start..positions.end.min(start + SEARCH_STEP_ENTRY_COUNT))?
+        else {
+            positions.start = start;
+            return Ok(0);
+        };
+        positions.start = if entries.is_empty() { positions.end } else { start + entries.len() as u64 };
+        Ok(entries.iter().filter(|entry| entry.get_visible_slot().is_none()).count() as u64)
     }
 
     /// Runs one step of a search, and returns the id and the `duplicate_of` note of each candidate.

@@ -28,7 +28,7 @@ use crate::{FileId, FileSystem, StoreError};
 /// Bounds the buffers of a bulk read at 17 MB, or about 1 MB at the usual message size.
 pub const MAX_READ_MESSAGE_COUNT: usize = 256;
 
-const SEARCH_STEP_ENTRY_COUNT: u64 = 4096;
+pub const SEARCH_STEP_ENTRY_COUNT: u64 = 4096;
 
 pub struct Shared {
     pub file_system: Box<dyn FileSystem>,

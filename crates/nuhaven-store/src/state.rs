@@ -10,7 +10,7 @@ use bytes::Bytes;
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::recorded::RecordedUpdates;
-use nuhaven_proto::storage::{EntryKey, Gap};
+use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{KeyHash, MessageRef, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,7 @@ use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, post
 use crate::key_file::{KeyEntry, KeyFile};
 use crate::record::{CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, to_mirror_reference};
 use crate::tail::Tail;
+use crate::values::Values;
 use crate::version_map::{StoredVersion, VersionMap};
 use crate::{Cursor, FileId, legacy};
 
@@ -45,10 +46,10 @@ pub struct Checkpoint {
     pub last_carriers: BTreeMap<Slot, (Slot, Slot)>,
     /// No entry from this position on has an original of message format 1.
     pub format_1_end: u64,
-    /// Those of [`nuhaven_proto::storage::Record::Entry`].
-    pub values: BTreeMap<EntryKey, Bytes>,
     pub legacy_outbox: legacy::Outbox,
-    /// Encoded separately. See [`crate::checkpoint`].
+    /// These two are encoded separately. See [`crate::checkpoint`].
+    #[serde(skip)]
+    pub values: Values,
     #[serde(skip)]
     pub open_versions: VersionMap,
     /// Ascending, and contiguous unless pruned. In a [`State`], the last one is the active segment and the others are closed.
@@ -448,8 +449,7 @@ impl State {
             LogRecord::Permanent(record) => self.unarchived.push(record),
             LogRecord::LegacyOutbox(record) => record.apply_to(&mut self.log),
             LogRecord::EchoFloor(slot) => self.log.recorded.raise_echo_floor(slot),
-            LogRecord::Value(key, Some(value)) => _ = self.log.values.insert(key, value),
-            LogRecord::Value(key, None) => _ = self.log.values.remove(&key),
+            LogRecord::Value(key, value) => self.log.values.apply_change((key, value)),
             LogRecord::Epoch(tag) => self.log.epochs.push(Epoch { first_position: self.positions().end + 1, tag }),
             LogRecord::SavedKey(key) => {
                 self.active_keys.insert(

@@ -30,10 +30,12 @@ impl Shared {
         if is_pruned() {
             return Ok(None);
         }
-        let find_record = |key| Ok(find(key)?.and_then(|(_, delivery)| delivery.get_record()));
+        let find_record = |key| {
+            Ok(find(key)?.and_then(|(_, delivery)| delivery.get_record()).filter(|record| record.slot == origin.slot))
+        };
         let mut found = find_record(Key::Slot(origin.slot))?;
         if found != Some(origin) && self.may_have_carrier(origin.slot) {
-            found = match find_record(Key::Id(origin.id))?.filter(|record| *record == origin).or(found) {
+            found = match find_record(Key::Id(origin.id))?.or(found) {
                 None => find_record(Key::Carried(origin.slot))?,
                 found => found,
             };

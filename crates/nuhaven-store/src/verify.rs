@@ -89,7 +89,8 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
     for (reference, location) in blobs.into_iter().filter(|(_, location)| shared.load_blob(*location).is_none()) {
         let other_copy = shared.find_open_location(to_mirror_reference(reference));
         let is_repairable = other_copy.is_some_and(|location| shared.load_blob(location).is_some());
-        let consequence = if is_repairable { "the node uses the second copy" } else { "the update may fail" };
+        let consequence =
+            if is_repairable { "the node restores it from the second copy" } else { "the update may fail" };
         let (file, offset) = locate_offset(location);
         problems.push((file, offset, format!("a payload in the outbox is damaged; {consequence}"), is_repairable));
     }

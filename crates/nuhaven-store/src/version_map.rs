@@ -278,7 +278,7 @@ impl VersionMap {
     }
 
     /// Must precede [`Self::restore_version`].
-    pub fn restore_discards(&mut self, snapshot: Snapshot, discards: Vec<MessageRef>) {
+    pub fn restore_discards(&mut self, snapshot: Snapshot, discards: BTreeSet<MessageRef>) {
         self.discards[get_parity(snapshot)].extend(discards);
     }
 

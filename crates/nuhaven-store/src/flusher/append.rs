@@ -20,6 +20,7 @@ use crate::record::{
 };
 use crate::state::State;
 use crate::tail::{Increment, Tail};
+use crate::values::get_stored_size;
 use crate::version_map::StoredVersion;
 use crate::writer::{Operation, RETAINED_CAPACITY};
 
@@ -150,7 +151,7 @@ impl Flusher {
                     plan.opened_bytes += value.len() as i64;
                     value.len() as u64
                 }
-                Operation::Record(LogRecord::Value(_, Some(value))) => 2 * value.len() as u64,
+                Operation::Record(LogRecord::Value(_, Some(value))) => get_stored_size(value),
                 Operation::Relocation(_, location, _) => location.get_size(true),
                 Operation::Record(LogRecord::Delivery(delivery, .., terms)) => {
                     let location = state.log.open_versions.get_location(delivery.reference);
@@ -197,6 +198,11 @@ impl Flusher {
         }
         drop(state);
 
+        for record in &builder.records {
+            if let LogRecord::Blob(key, Some(_)) = record {
+                self.queue_new_blob(*key);
+            }
+        }
         let changes_values =
             builder.records.iter().any(|record| matches!(record, LogRecord::Value(..) | LogRecord::Blob(..)));
         // Compact votes refer to the state before this sync, so they are its first record.
@@ -258,9 +264,11 @@ impl Flusher {
     fn write_segment_block(&mut self, increment: Increment) -> Result<(), StoreError> {
         let state = self.shared.state.read();
         let (segment, Increment { records, messages }) = (state.active_segment(), state.tail.prepend_to(increment));
+        // After an upgrade, the tail has records of the segment's format.
+        let target = BlockFile { version: state.format_version, ..segment.file().into() };
         drop(state);
         self.may_pass_as_torn = !messages.is_empty();
-        let (target, data) = (BlockFile::from(segment.file()), messages.into_flattened());
+        let data = messages.into_flattened();
         let size = target.write_block(&*self.shared.file_system, segment.size, self.shared.salt, records, data)?;
         self.count_written_bytes(size - segment.size);
         let mut state = self.shared.state.write();

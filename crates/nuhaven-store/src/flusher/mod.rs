@@ -1,6 +1,7 @@
 //! The only code that changes the files of an open store.
 
 mod append;
+mod blob_copies;
 mod clock;
 mod indexing;
 mod key_files;
@@ -31,8 +32,8 @@ const RETRY_INTERVAL: Duration = Duration::from_mins(1);
 const MIN_SEGMENT_COUNT: u64 = 16;
 /// The entries of a catch-up count as unread for this long after a start, in which the shipped clients reconnect.
 const RECONNECTION_TIME: Duration = Duration::from_secs(5);
-/// The open versions in a checkpoint may take the segment size divided by this.
-const CHECKPOINT_DIVISOR: u64 = 8;
+/// The changes since the snapshot take at most an eighth of the largest segment that `max_bytes` allows.
+const MAX_BYTES_PER_CHANGE: u64 = 8 * MIN_SEGMENT_COUNT * append::RECORD_SIZE;
 
 /// Work that reads files, and that no sync has to wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +84,7 @@ pub struct Flusher {
     /// The end position of the log at the last merge step.
     merge_step_position: u64,
     scrub: scrub::Scrub,
+    blob_queue: blob_copies::BlobQueue,
     last_maintenance: Option<Duration>,
     /// The time of the last cache eviction, and the log's end offset at that time.
     last_eviction: (Duration, u64),
@@ -95,9 +97,8 @@ pub struct Flusher {
 impl Flusher {
     pub(crate) fn new(shared: Arc<Shared>, mut config: Config) -> Result<Self, StoreError> {
         config.segment_size = config.segment_size.min(config.max_bytes / MIN_SEGMENT_COUNT);
-        config.min_snapshot_change_count = config
-            .min_snapshot_change_count
-            .min(config.max_bytes / MIN_SEGMENT_COUNT / CHECKPOINT_DIVISOR / append::RECORD_SIZE);
+        config.min_snapshot_change_count =
+            config.min_snapshot_change_count.min(config.max_bytes / MAX_BYTES_PER_CHANGE);
         let state = shared.state.read();
         let written_micros = state.log.clock_micros;
         let may_pass_as_torn = state.tail.journal_offset == 0 && state.active_segment().size > state.checkpoint_size;
@@ -122,6 +123,7 @@ impl Flusher {
             key_merge: None,
             merge_step_position: 0,
             scrub: scrub::Scrub::default(),
+            blob_queue: VecDeque::new(),
             last_maintenance: None,
             last_eviction: (Duration::ZERO, 0),
             start_follower: None,
@@ -135,6 +137,7 @@ impl Flusher {
             result => result?,
         }
         flusher.load_recent_indexes();
+        flusher.queue_all_blobs();
         Ok(flusher)
     }
 
@@ -145,6 +148,10 @@ impl Flusher {
         self.apply_lowered_limit()?;
         if self.shared.state.read().format_version < FORMAT_VERSION {
             self.close_segment()?;
+            // That of format 5 also lists pruned updates.
+            if self.shared.state.read().log.snapshot.size > 0 {
+                self.start_snapshot();
+            }
         }
         self.is_starting = false;
         self.build_missing_indexes()?;
@@ -244,6 +251,7 @@ impl Flusher {
             flusher.write_clock_if_due()?;
             flusher.enforce_max_age()?;
             flusher.enforce_max_bytes(append::SyncPlan::default(), retention::MIN_RELOCATION_BUDGET)?;
+            flusher.copy_blobs(now.monotonic)?;
             let durable_batch = flusher.shared.durable_batch.load(Ordering::Relaxed);
             if std::mem::replace(&mut flusher.maintained_batch, durable_batch) == durable_batch {
                 flusher.confirm_last_block()?;

@@ -30,15 +30,18 @@ impl Flusher {
     pub(super) fn advance_scrub(&mut self, elapsed: Duration) -> Result<(), StoreError> {
         let Scrub { scan, delay } = &mut self.scrub;
         let rate = self.config.scrub_bytes_per_second;
-        let mut findings = Vec::new();
+        let (mut findings, mut has_finished_pass) = (Vec::new(), false);
         *delay = delay.saturating_sub(elapsed);
         while rate > 0 && *delay < elapsed.min(MAX_ELAPSED) {
             let current_scan = scan.get_or_insert_with(|| Scan::new(&self.shared.state.read()));
             if let Some(size) = current_scan.run_step(&self.shared, &mut findings) {
                 *delay += Duration::from_secs_f64(size as f64 / rate as f64);
             } else {
-                (*scan, *delay) = (None, PAUSE_BETWEEN_PASSES);
+                (*scan, *delay, has_finished_pass) = (None, PAUSE_BETWEEN_PASSES, true);
             }
+        }
+        if has_finished_pass {
+            self.queue_all_blobs();
         }
         for finding in findings {
             match finding {

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use super::Flusher;
+use super::{Flusher, append::RECORD_SIZE};
 use crate::block::{BlockFile, FORMAT_VERSION};
 use crate::checkpoint::{Snapshot, write_checkpoint};
 use crate::file_system::sectors::{create_filler, read_patched_range, remove_block_file};
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
 use crate::record::encode_metadata;
+use crate::values::ValueMap;
 use crate::version_map::BucketKey;
 use crate::{FileId, StoreError};
 
@@ -78,6 +79,14 @@ impl Flusher {
             state.postings_sizes.extend(postings_size);
             state.close_segment(checkpoint_size);
         });
+        // Measuring the changes visits every value, so it is not part of `is_snapshot_outdated`.
+        let max_change_size = self.config.min_snapshot_change_count * RECORD_SIZE;
+        let is_outdated =
+            state.log.values.measure_changes() > max_change_size.max(state.log.values.size() / VERSIONS_PER_CHANGE);
+        drop(state);
+        if is_outdated {
+            self.start_snapshot();
+        }
         Ok(())
     }
 
@@ -121,17 +130,22 @@ impl Flusher {
         {
             self.shared.state.write().log.open_versions.save_bucket(snapshot, key, &mut versions);
         }
-        if !versions.is_empty() {
+        // The values must not change between their block and the completion of the snapshot.
+        let is_last_block = unwritten_buckets.is_empty();
+        let values =
+            if is_last_block { self.shared.state.read().log.values.current().clone() } else { ValueMap::new() };
+        if !versions.is_empty() || !values.is_empty() {
             let (target, offset) = (BlockFile::from(snapshot.file()), snapshot.size);
             snapshot.size =
-                target.write_block(file_system, offset, self.shared.salt, encode_metadata(&versions), [])?;
+                target.write_block(file_system, offset, self.shared.salt, encode_metadata(&(&versions, values)), [])?;
             snapshot.version_count += versions.len() as u64;
             self.count_written_bytes(snapshot.size - offset);
         }
-        if !unwritten_buckets.is_empty() {
+        if !is_last_block {
             self.snapshot_writer = Some(SnapshotWriter { snapshot, unwritten_buckets });
             return Ok(());
         }
+        self.shared.state.write().log.values.mark_saved();
         let previous = std::mem::replace(&mut self.shared.state.write().log.snapshot, snapshot);
         if previous != self.shared.state.read().required_snapshot {
             file_system.remove_file(previous.file())?;

@@ -42,11 +42,12 @@ impl Flusher {
     }
 
     /// Returns the space that no pruning can free. A pruned file stays while [`MAX_COPY_RATIO`] allows no copy, so open
-    /// messages occupy up to a third more than a copy. Each open version is also in a snapshot and in its replacement.
+    /// messages occupy up to a third more than a copy. Each open version and value is also in a snapshot and in its replacement.
     fn estimate_exempt_size(&self, state: &State) -> u64 {
         let open = state.log.open_versions.totals();
         self.estimate_copy_size(state, open.version_count, open.message_bytes) / MAX_COPY_RATIO * (MAX_COPY_RATIO + 1)
             + 2 * open.version_count * RECORD_SIZE
+            + 3 * state.log.values.size()
             + state.log.archive_size
     }
 
@@ -90,7 +91,8 @@ impl Flusher {
             + self.estimate_relocation_size(state)
             // Copying open messages can close a segment too.
             + if open.message_bytes > 0 { closing_size } else { 0 }
-            + if needs_snapshot { open.version_count * RECORD_SIZE } else { 0 };
+            + if needs_snapshot { open.version_count * RECORD_SIZE } else { 0 }
+            + state.log.values.size();
         (history_size, open_size)
     }
 
@@ -101,7 +103,8 @@ impl Flusher {
         let index_size = state.active_segment().entry_count * INDEX_BYTES_PER_ENTRY + 4 * PAGE_SIZE;
         let tail_size = state.tail.get_size() + 2 * self.shared.file_system.get_sector_size();
         let key_size = KeyFile::estimate_size(state.active_keys.len() as u64);
-        state.checkpoint_size + version_size + unarchived_size + index_size + tail_size + key_size
+        let value_size = state.log.values.size().min(state.active_segment().size + tail_size);
+        state.checkpoint_size + value_size + version_size + unarchived_size + index_size + tail_size + key_size
     }
 
     /// Returns the space for the copies of open messages that precede the deletion of a file.

@@ -20,7 +20,7 @@ fn no_step_of_the_wall_clock_prunes_early_or_prevents_expiry() {
             let disk = MemoryFileSystem::default();
             let mut store = TestStore::try_open(disk.clone(), config.clone()).unwrap();
             store.now.unix_micros = before;
-            store.deliver_messages(&create_chain(0, 0..20, 500));
+            store.deliver_messages(&create_format_1_chain(0, 0..20, 500));
             store.advance_minutes(1).unwrap();
             if is_restarted {
                 store = TestStore::try_open(disk, config.clone()).unwrap();

@@ -4,34 +4,54 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use nuhaven_proto::storage::{DeliveryNotes, OutdatedUpdates, Record, SavedTip, Storage};
+use nuhaven_proto::storage::{DeliveryNotes, EntryKey, Gap, Record, SavedKey, Storage};
+use nuhaven_proto::types::Votes;
 use nuhaven_store::*;
 
 use crate::support::*;
 
 /// A failure means that the format has changed. That needs a new format version and a new fixture beside this one.
 #[test]
-fn format_version_5_matches_its_fixture() {
+fn format_version_6_matches_its_fixture() {
     let directory = tempfile::tempdir().unwrap();
     let config = Config { segment_size: 12_000, min_snapshot_change_count: 0, ..create_config(1) };
     let mut store = TestStore::try_open(DiskFileSystem::open(directory.path()).unwrap(), config).unwrap();
-    let open_reference = store.write_sample_log()[7].header().reference();
-    let outdated_updates = OutdatedUpdates { last_incarnation: Some(open_reference.slot.chain().seq), queue_end: 300 };
-    let saved_tip = SavedTip { tip: open_reference, latest_slot: create_slot(0, 9) };
-    store.commit_records(&[Record::Outdated(outdated_updates), Record::SavedTip(saved_tip)]);
-    // The clock of the fixture reads 500 ms.
-    store.flusher.advance_clock(nuhaven_proto::types::Now { monotonic: Duration::from_millis(59_500), ..store.now });
-    store.advance_minutes(1).unwrap();
-    store.deliver_messages(&create_chain(2, 0..1, 12_000));
-    store.commit_records(&[Record::Votes(open_reference, nuhaven_proto::types::Votes::READY)]);
+    let reference = store.write_sample_log()[7].header().reference();
+    let (originals, key) = (create_chain(2, 0..2, 12_000), EntryKey { kind: 1, number: 300 });
+    let saved_key = SavedKey {
+        key_hash: create_key_hash(1),
+        reference,
+        content_key: create_key_hash(2),
+        is_from_client: true,
+        timestamp_micros: Some(3),
+        request_digest: Some([4; 16]),
+    };
+    store.commit_records(&[
+        Record::Entry(key, Some(b"entry")),
+        Record::Blob(key, Some(b"blob")),
+        Record::SavedKey(saved_key),
+        Record::EchoFloor(create_slot(3, 5)),
+        Record::UpdateGap(Gap { first_index: 0, last: create_slot(3, 1), last_id: None }),
+    ]);
+    store.advance_minutes(2).unwrap();
+    store.deliver_messages(&[originals[0].clone()]);
+    let (carriers, notes) =
+        ([0, 1].map(|index| create_carrier(index, &originals[index as usize])), DeliveryNotes::default());
+    store.commit_records(&[
+        Record::Message(&carriers[0]),
+        Record::Delivery(carriers[0].header(), &DeliveryNotes { is_repeat: true, ..notes }),
+        Record::Entry(key, Some(b"changed entry")),
+    ]);
+    store.deliver_messages(&carriers[1..]);
+    store.commit_records(&[Record::Votes(reference, Votes::READY), Record::LegacyOutboxImported]);
     drop(store);
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-5");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-6");
     let read_files = |path: &Path| read_files(&DiskFileSystem::open_read_only(path).unwrap());
     assert!(read_files(directory.path()) == read_files(&fixture), "{:?} differs from {fixture:?}", directory.keep());
     let report = verify(DiskFileSystem::open_read_only(&fixture).unwrap()).unwrap();
     assert_eq!(
         (report.delivery_count, report.gap_count, report.open_message_count, report.problems),
-        (8, 1, 1, vec![])
+        (10, 2, 1, vec![])
     );
 }
 
@@ -87,7 +107,7 @@ fn direct_appends_of_any_size_are_read_back() {
 
 fn run_concurrent_handles(has_direct_writes: bool) {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let config = Config { max_bytes: 1 << 20, segment_size: 32 << 10, ..Config::new(1) };
+    let config = Config { max_bytes: 1 << 20, working_bytes: 0, segment_size: 32 << 10, ..Config::new(1) };
     let (mut writer, mut flusher, reader, _) =
         open(DiskFileSystem::open(directory.path()).unwrap().with_direct_writes(has_direct_writes).unwrap(), config)
             .unwrap();

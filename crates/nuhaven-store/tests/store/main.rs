@@ -1,12 +1,13 @@
 //! Tests of the store through its public API.
 
+mod blobs;
+mod carriers;
 mod clock;
 mod cursors;
 mod damage;
 mod disk;
 mod model;
 mod open_versions;
-mod pending_updates;
 mod read_errors;
 mod reads;
 mod retention;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuhaven_proto::message::{Evidence, Message};
-use nuhaven_proto::storage::{DeliveryNotes, Gap, Lookup, Record, Recovered, Storage};
+use nuhaven_proto::message::{Evidence, Header, Message};
+use nuhaven_proto::storage::{DeliveryNotes, EntryKey, Gap, Lookup, Record, Recovered, Storage};
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use nuhaven_store::*;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -85,7 +85,7 @@ fn run_schedule(seed: u64, min_snapshot_change_count: u64, coverage: &mut Covera
             Ok(mut store) => {
                 // Of several prefixes with one state, any is as good as the others.
                 let mut unconfirmed = std::mem::take(&mut pending).into_iter();
-                while !durable.matches_recovered(&store) {
+                while !durable.matches_recovered(&mut store) {
                     durable.apply_event(&unconfirmed.next().expect("the recovered state is no prefix of the appends"));
                 }
                 coverage.lost_suffix_count += unconfirmed.len().min(1);
@@ -154,7 +154,10 @@ enum Event {
     Gap(Gap),
     Evidence(Evidence),
     Roster(Bytes),
-    Incarnation(Seq),
+    UpdateGap(Gap),
+    EchoFloor(Slot),
+    Entry(EntryKey, Option<Bytes>),
+    Blob(EntryKey, Option<Bytes>),
 }
 
 impl Event {
@@ -167,58 +170,114 @@ impl Event {
             Self::Gap(gap) => Record::Gap(*gap),
             Self::Evidence(evidence) => Record::Evidence(evidence),
             Self::Roster(bytes) => Record::Roster(bytes),
-            Self::Incarnation(seq) => Record::Incarnation(*seq),
+            Self::UpdateGap(gap) => Record::UpdateGap(*gap),
+            Self::EchoFloor(slot) => Record::EchoFloor(*slot),
+            Self::Entry(key, value) => Record::Entry(*key, value.as_deref()),
+            Self::Blob(key, value) => Record::Blob(*key, value.as_deref()),
         }
+    }
+}
+
+#[derive(Clone)]
+struct ModelEntry {
+    /// `None` for a gap over updates.
+    closed_slot: Option<Slot>,
+    /// `None` for a repeat.
+    visible_slot: Option<Slot>,
+    body: EntryBody,
+}
+
+impl ModelEntry {
+    fn get_header(&self) -> Option<&Header> {
+        if let EntryBody::Delivery(delivery) = &self.body { Some(&delivery.header) } else { None }
     }
 }
 
 #[derive(Clone, Default)]
 struct Model {
-    /// Its `messages` and `votes` are unused.
+    /// Its `messages`, `votes` and `blob_keys` are unused.
     permanent: Recovered,
     open_messages: BTreeMap<MessageRef, Message>,
     votes: BTreeMap<MessageRef, Votes>,
-    /// All entries, pruned ones included, with their last slots.
-    entries: Vec<(Slot, EntryBody)>,
+    blobs: BTreeMap<EntryKey, Bytes>,
+    /// All entries, pruned ones included.
+    entries: Vec<ModelEntry>,
     all_messages: Vec<Message>,
 }
 
 impl Model {
     fn generate_event(&self, rng: &mut ChaCha8Rng, now_micros: u64) -> Event {
-        let frontier = &self.permanent.frontier;
-        let chain =
+        let Recovered { frontier, recorded, .. } = &self.permanent;
+        let origin_chain =
             Slot { sender: MemberId(rng.random_range(0..SENDER_COUNT)), seq: Seq::new(1, rng.random_range(1..3), 0) };
-        let first_index = frontier.get_next_index(chain);
+        let chain = if rng.random_bool(0.3) { create_carrier_slot(origin_chain, 0) } else { origin_chain };
+        let (first_index, update_end) = (frontier.get_next_index(chain), recorded.get_end(origin_chain));
         // A distant slot stays open while retention passes it.
         let slot = chain.with_index(first_index + if rng.random_bool(0.02) { 1000 } else { rng.random_range(0..2) });
+        let carried_slot = origin_chain.with_index(update_end.saturating_sub(rng.random_range(0..2)));
         let payload = vec![rng.random_range(0..2); *[0, 1, 100, 100, 1500].choose(rng).unwrap()];
-        let message = create_message(slot, rng.random_range(0..KEY_COUNT), payload);
+        let mut message = create_message(
+            if chain == origin_chain { slot } else { carried_slot },
+            rng.random_range(0..KEY_COUNT),
+            payload,
+        );
+        if origin_chain.seq.incarnation() == 1 {
+            message = convert_to_format_1(&message);
+        }
+        if chain != origin_chain {
+            message = create_carrier(slot.index(), &message);
+        }
         let reference = self.open_messages.keys().copied().choose(rng).unwrap_or(message.header().reference());
-        let deliverable =
-            self.open_messages.iter().filter(|(open, _)| open.slot.index() == frontier.get_next_index(open.slot));
-        match (rng.random_range(0..100), deliverable.choose(rng)) {
+        let deliverable = self.open_messages.values().filter(|open| {
+            let (slot, origin) = (open.header().slot(), open.header().origin_slot());
+            slot.index() == frontier.get_next_index(slot) && origin.index() <= recorded.get_end(origin)
+        });
+        let key = create_entry_key(rng.random_range(0..KEY_COUNT));
+        let value = rng.random_bool(0.7).then(|| vec![rng.random(); *[0, 1, 300].choose(rng).unwrap()].into());
+        let last_id = rng.random::<bool>().then_some(reference.id);
+        match (rng.random_range(0..110), deliverable.choose(rng)) {
             (0, _) => Event::Roster(vec![rng.random(); rng.random_range(0..300)].into()),
             (1, _) => Event::Evidence(Evidence { first: message.header().clone(), second: message.header().clone() }),
-            (2, _) => Event::Incarnation(Seq(rng.random())),
-            (3, _) => {
-                Event::Gap(Gap { first_index, last: slot, last_id: rng.random::<bool>().then_some(reference.id) })
-            }
+            (2, _) => Event::EchoFloor(carried_slot),
+            (3, _) => Event::Gap(Gap { first_index, last: slot, last_id }),
             (4..8, _) => Event::Discard(reference),
             (8..30, _) => Event::Votes(reference, Votes(1 << rng.random_range(0..3))),
-            (30..65, Some((_, message))) => {
-                let duplicate_of = rng.random::<bool>().then(|| MessageId(rng.random()));
+            (30..65, Some(message)) => {
+                // Another update below the end is a record only if its sender has equivocated.
+                let origin = message.header().origin();
+                let ids = Vec::from_iter(
+                    self.list_records(0)
+                        .filter(|header| header.origin_slot() == origin.slot)
+                        .map(|header| header.origin().id),
+                );
+                let is_repeat =
+                    recorded.is_below_end(origin.slot) && (ids.is_empty() || ids.contains(&origin.id) || rng.random());
+                let is_alias = message.header().is_format_1() && !is_repeat && rng.random();
                 let notes = DeliveryNotes {
                     delivered_at_micros: now_micros,
                     is_late: rng.random(),
-                    is_repeat: false,
-                    duplicate_of,
+                    is_repeat,
+                    duplicate_of: is_alias.then(|| MessageId(rng.random())),
                     unverified_links: rng.random(),
                     content_key: None,
                 };
                 Event::Delivery(message.clone(), notes)
             }
+            (100, _) => {
+                Event::UpdateGap(Gap { first_index: update_end, last: origin_chain.with_index(update_end), last_id })
+            }
+            (101..105, _) => Event::Entry(key, value),
+            (105.., _) => Event::Blob(key, value),
             _ => Event::Message(message),
         }
+    }
+
+    /// Lists the headers of the deliveries from `first_position` on that are no repeats.
+    fn list_records(&self, first_position: usize) -> impl Iterator<Item = &Header> + Clone {
+        self.entries[first_position..]
+            .iter()
+            .filter(|entry| entry.visible_slot.is_some())
+            .filter_map(ModelEntry::get_header)
     }
 
     fn apply_event(&mut self, event: &Event) {
@@ -236,86 +295,137 @@ impl Model {
             Event::Delivery(message, notes) => {
                 let header = message.header().clone();
                 self.permanent.frontier.advance(header.slot(), Some(header.id()), header.prev().map(|prev| prev.slot));
-                let delivery = Delivery { header, payload: Some(message.payload()), notes: notes.clone() };
-                self.entries.push((delivery.header.slot(), EntryBody::Delivery(delivery)));
+                self.permanent.recorded.record_delivery(&header);
+                let (closed_slot, visible_slot) =
+                    (Some(header.slot()), (!notes.is_repeat).then(|| header.origin_slot()));
+                let body =
+                    EntryBody::Delivery(Delivery { header, payload: Some(message.payload()), notes: notes.clone() });
+                self.entries.push(ModelEntry { closed_slot, visible_slot, body });
             }
             Event::Gap(gap) => {
                 self.permanent.frontier.advance(gap.last, gap.last_id, None);
-                self.entries.push((gap.last, EntryBody::Gap(*gap)));
+                self.permanent.recorded.record_gap(*gap);
+                self.entries.push(ModelEntry {
+                    closed_slot: Some(gap.last),
+                    visible_slot: Some(gap.last),
+                    body: EntryBody::Gap(*gap),
+                });
+            }
+            Event::UpdateGap(gap) => {
+                self.permanent.recorded.record_update_gap(*gap);
+                self.entries.push(ModelEntry {
+                    closed_slot: None,
+                    visible_slot: Some(gap.last),
+                    body: EntryBody::Gap(*gap),
+                });
             }
             Event::Evidence(evidence) => self.permanent.evidence.push(evidence.clone()),
             Event::Roster(bytes) => self.permanent.rosters.push(bytes.clone()),
-            Event::Incarnation(seq) => self.permanent.last_incarnation = Some(*seq),
+            Event::EchoFloor(slot) => self.permanent.recorded.raise_echo_floor(*slot),
+            Event::Entry(key, Some(value)) => _ = self.permanent.entries.insert(*key, value.clone()),
+            Event::Entry(key, None) => _ = self.permanent.entries.remove(key),
+            Event::Blob(key, Some(value)) => _ = self.blobs.insert(*key, value.clone()),
+            Event::Blob(key, None) => _ = self.blobs.remove(key),
         }
         self.open_messages.retain(|reference, _| !self.permanent.frontier.contains(reference.slot));
         self.votes.retain(|reference, _| !self.permanent.frontier.contains(reference.slot));
     }
 
-    fn matches_recovered(&self, store: &TestStore) -> bool {
+    fn matches_recovered(&self, store: &mut TestStore) -> bool {
         let (actual, expected) = (&store.recovered, &self.permanent);
         store.reader.get_end_cursor().position() == self.entries.len() as u64
             && actual.messages.iter().eq(self.open_messages.values().map(Message::header))
             && actual.votes.iter().copied().eq(self.votes.clone())
             && (&actual.frontier, &actual.evidence) == (&expected.frontier, &expected.evidence)
-            && (&actual.rosters, actual.last_incarnation) == (&expected.rosters, expected.last_incarnation)
+            && (&actual.rosters, &actual.recorded, &actual.entries)
+                == (&expected.rosters, &expected.recorded, &expected.entries)
+            && actual.blob_keys.iter().eq(self.blobs.keys())
+            && self.matches_blobs(store)
+    }
+
+    fn matches_blobs(&self, store: &mut TestStore) -> bool {
+        (0..KEY_COUNT).map(create_entry_key).all(|key| store.writer.read_blob(key).as_ref() == self.blobs.get(&key))
     }
 
     fn check_writer(&self, store: &mut TestStore, rng: &mut ChaCha8Rng) {
+        assert!(self.matches_blobs(store));
         let pruned_count = store.reader.get_oldest_cursor().position() as usize;
-        let retained = self.entries[pruned_count..].iter().filter_map(|(_, body)| match body {
-            EntryBody::Delivery(delivery) => Some(&delivery.header),
-            EntryBody::Gap(_) => None,
-        });
-        for message in self.all_messages.iter().rev().take(8).chain(self.all_messages.sample(rng, 8)) {
+        let retained = self.entries[pruned_count..].iter().filter_map(ModelEntry::get_header);
+        let records = self.list_records(pruned_count);
+        let samples = self.all_messages.iter().rev().take(8).chain(self.all_messages.sample(rng, 8));
+        for message in samples.flat_map(|message| [message.clone(), message.to_original()]) {
             let (reference, slot, key_hash) =
                 (message.header().reference(), message.header().slot(), message.header().key_hash());
             let delivered_id = retained.clone().find(|header| header.slot() == slot).map(|header| header.id());
             assert_eq!(store.writer.get_delivered_id(slot), delivered_id);
             assert_eq!(store.look_up(Lookup::Id(slot)).get_id(), delivered_id);
 
-            let is_readable = delivered_id == Some(reference.id) || self.open_messages.contains_key(&reference);
-            assert_eq!(store.writer.read_message(reference).as_ref(), is_readable.then_some(message));
+            let origins =
+                Vec::from_iter(records.clone().filter(|header| header.origin_slot() == slot).map(Header::origin));
+            let is_recorded = origins.contains(&reference);
+            assert_eq!(store.writer.find_update(reference.id), is_recorded.then_some(reference));
+            let mut pruned_slots = self.entries[..pruned_count].iter().filter_map(|entry| entry.visible_slot);
+            match store.look_up(Lookup::Update(reference)).get_reference() {
+                found if pruned_slots.any(|last| (last.chain()..=last).contains(&slot)) => {
+                    assert!(found.is_none_or(|found| found == reference))
+                }
+                found if is_recorded => assert_eq!(found, Some(reference)),
+                found => assert!(found.map_or(origins.is_empty(), |found| origins.contains(&found))),
+            }
+
+            let is_readable =
+                is_recorded || delivered_id == Some(reference.id) || self.open_messages.contains_key(&reference);
+            assert_eq!(store.writer.read_message(reference).as_ref(), is_readable.then_some(&message));
             assert_eq!(store.look_up(Lookup::Message(reference)), is_readable.then(|| message.clone()).into());
 
-            let first =
-                retained.clone().find(|header| (header.slot().sender, header.key_hash()) == (slot.sender, key_hash));
-            let first = first.map(|header| header.reference());
+            let mut keyed = records.clone().filter(|header| header.is_format_1() && header.key_hash() == key_hash);
+            let first = keyed.find(|header| header.slot().sender == slot.sender).map(Header::origin);
             assert_eq!(store.writer.find_by_key(slot.sender, key_hash), first);
             assert_eq!(store.look_up(Lookup::Key(slot.sender, key_hash, 0)), first.into());
 
-            let removed = self.entries.iter().enumerate().filter(|(position, (last, body))| {
-                last.chain() == slot.chain() && (*position < pruned_count || matches!(body, EntryBody::Gap(_)))
-            });
-            let expected_floor = removed.map(|(_, (last, _))| last.index() + 1).max().unwrap_or(0);
-            assert_eq!(store.writer.get_retention_floor(slot), expected_floor);
+            let removed = self
+                .entries
+                .iter()
+                .enumerate()
+                .filter(|(position, entry)| *position < pruned_count || entry.get_header().is_none());
+            let removed_slots =
+                removed.filter_map(|(_, entry)| entry.closed_slot).filter(|last| last.chain() == slot.chain());
+            assert_eq!(store.writer.get_retention_floor(slot), removed_slots.map(Slot::end).max().unwrap_or(0));
         }
     }
 
     fn check_reader(&self, store: &TestStore, rng: &mut ChaCha8Rng) {
         let pruned_count = store.reader.get_oldest_cursor().position() as usize;
         let entries = store.read_all_entries().unwrap();
-        assert!(entries.iter().map(|entry| &entry.body).eq(self.entries[pruned_count..].iter().map(|(_, body)| body)));
+        let visible = self.entries[pruned_count..].iter().filter(|entry| entry.visible_slot.is_some());
+        assert!(entries.iter().map(|entry| &entry.body).eq(visible.map(|entry| &entry.body)));
         for Entry { cursor, body } in entries {
             if let EntryBody::Delivery(delivery) = body {
-                assert_eq!(store.reader.read_by_id(delivery.header.id(), true).unwrap(), Some((cursor, delivery)));
+                assert_eq!(
+                    store.reader.read_by_id(delivery.header.origin().id, true).unwrap(),
+                    Some((cursor, delivery))
+                );
             }
         }
 
-        // The client has seen a prefix, and everything in the incarnations other than that of the next entry.
-        let seen_count = rng.random_range(0..=self.entries.len());
-        let next_chain = self.entries.get(seen_count).map(|(slot, _)| slot.chain());
-        let seen = self
-            .entries
-            .iter()
-            .enumerate()
-            .filter(|(position, (slot, _))| *position < seen_count || Some(slot.chain()) != next_chain);
-        let mut unseen =
-            (seen_count..self.entries.len()).filter(|&position| Some(self.entries[position].0.chain()) == next_chain);
-        let lacks_pruned_record = unseen.clone().any(|position| position < pruned_count);
-        let expected = unseen.find(|&position| position >= pruned_count).unwrap_or(self.entries.len());
-        match store.reader.find_resume_cursor(&seen.map(|(_, (slot, _))| *slot).collect::<Vec<_>>()) {
-            Ok(cursor) => assert_eq!((cursor.position(), lacks_pruned_record), (expected as u64, false)),
-            Err(error) => assert!(matches!(error, ReadError::Pruned { .. }) && lacks_pruned_record),
+        // The client has seen a prefix, and everything in the chains other than that of the next entry.
+        let slots = Vec::from_iter(
+            self.entries.iter().enumerate().filter_map(|(position, entry)| Some((position, entry.visible_slot?))),
+        );
+        let (prefix, suffix) = slots.split_at(rng.random_range(0..=slots.len()));
+        let others = suffix.iter().filter(|(_, slot)| slot.chain() != suffix[0].1.chain());
+        let seen = Vec::from_iter(prefix.iter().chain(others).map(|(_, slot)| *slot));
+        let is_seen = |slot: &Slot| seen.iter().any(|last| (last.chain()..=*last).contains(slot));
+        let expected =
+            suffix.iter().find(|(_, slot)| !is_seen(slot)).map_or(self.entries.len(), |(position, _)| *position);
+        match store.reader.find_resume_cursor(&seen) {
+            Ok(cursor) => assert_eq!(cursor.position(), expected as u64),
+            Err(error) => assert!(matches!(error, ReadError::Pruned { .. }) && expected < pruned_count),
         }
     }
+}
+
+/// The keys differ in their kind, or only in the high bits of their number.
+fn create_entry_key(index: u64) -> EntryKey {
+    EntryKey { kind: index as u8 % 3, number: (index / 3) << 40 }
 }

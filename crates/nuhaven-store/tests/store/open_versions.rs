@@ -93,7 +93,7 @@ fn start_with_many_open_messages_reads_only_those_without_a_vote() {
         // The store checks no signature, so another timestamp makes another version.
         let mut bytes = template.bytes().to_vec();
         bytes[91..95].copy_from_slice(&number.to_le_bytes());
-        [81, 154].into_iter().for_each(|sender_offset| bytes[sender_offset] = number as u8);
+        [81, 175].into_iter().for_each(|sender_offset| bytes[sender_offset] = number as u8);
         let message = nuhaven_proto::message::Message::decode(bytes.into()).unwrap();
         store.writer.append(Record::Message(&message));
         store.writer.append(Record::Votes(message.header().reference(), Votes::ECHO));

@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{Content, Draft, Message};
-use nuhaven_proto::storage::{DeliveryNotes, Found, Lookup, Record, SavedKey, Storage};
-use nuhaven_proto::types::{MemberId, Seq, Slot};
+use nuhaven_proto::message::Message;
+use nuhaven_proto::storage::{DeliveryNotes, EntryKey, Found, Lookup, Record, SavedKey, Storage};
+use nuhaven_proto::types::MemberId;
 use nuhaven_store::*;
 
 use crate::support::*;
 
 const SECTOR_SIZE: u64 = 4096;
+const BLOB_KEY: EntryKey = EntryKey { kind: 1, number: 2 };
 const ALL_FILES: Option<&str> = Some("");
 
 /// Returns a restarted store whose first message is in no cache and in no index in memory.
 fn create_store(disk: &MemoryFileSystem) -> (TestStore, Vec<Message>) {
-    let messages = create_chain(0, 0..8, 5000);
+    let messages = create_format_1_chain(0, 0..8, 5000);
     TestStore::open(disk, 1).deliver_messages(&messages);
     (TestStore::open(disk, 2), messages)
 }
@@ -68,6 +68,7 @@ fn outage_fails_client_reads_and_lookups_but_not_the_store() {
         Lookup::Id(reference.slot),
         Lookup::Key(MemberId(0), create_key_hash(0), 0),
         Lookup::DuplicateOf(reference),
+        Lookup::Update(reference),
         Lookup::Message(reference),
         Lookup::Delivery(reference.slot),
     ] {
@@ -86,13 +87,18 @@ fn outage_fails_client_reads_and_lookups_but_not_the_store() {
 #[test]
 fn reads_of_the_engine_wait_for_the_end_of_an_outage_or_a_shutdown() {
     let disk = MemoryFileSystem::default().with_read_time(Duration::from_secs(1));
-    let (open_message, key) = (&create_chain(1, 0..1, 5000)[0], create_key(&create_chain(0, 0..1, 5000)[0]));
-    TestStore::open(&disk, 3).commit_records(&[Record::SavedKey(key), Record::Message(open_message)]);
+    let (open_message, key) = (&create_chain(1, 0..1, 5000)[0], create_key(&create_format_1_chain(0, 0..1, 5000)[0]));
+    TestStore::open(&disk, 3).commit_records(&[
+        Record::SavedKey(key),
+        Record::Message(open_message),
+        Record::Blob(BLOB_KEY, Some(b"blob")),
+    ]);
     let (TestStore { mut writer, mut flusher, reader, .. }, messages) = create_store(&disk);
     let end_outage = || disk.fail_reads(None);
     assert_eq!(read_during_outage(&disk, || writer.find_saved_key(key.key_hash, true), end_outage), Some(key));
     let found = read_during_outage(&disk, || writer.find_by_key(MemberId(0), key.key_hash), end_outage);
     assert_eq!(found, Some(key.reference));
+    assert_eq!(read_during_outage(&disk, || writer.read_blob(BLOB_KEY), end_outage).unwrap(), "blob");
     for message in [open_message, &messages[0], &messages[7]] {
         let found = read_during_outage(&disk, || writer.read_message(message.header().reference()), end_outage);
         assert_eq!(found.as_ref(), Some(message));
@@ -116,7 +122,7 @@ fn key_merge_is_repeated_after_read_errors() {
     store.advance_minutes(3).unwrap();
     disk.fail_reads(None);
     store.advance_minutes(20).unwrap();
-    assert!(disk.list_files().unwrap().keys().filter(|file| matches!(file, FileId::Keys(..))).count() < 4);
+    assert!(disk.list_files().unwrap().keys().filter(|file| matches!(file, FileId::Keys(..))).count() < 5);
     let mut store = TestStore::open(&disk, 2);
     for key in messages.iter().map(create_key) {
         assert_eq!(store.writer.find_saved_key(key.key_hash, true), Some(key));

@@ -7,14 +7,14 @@ use nuhaven_proto::types::MemberId;
 use nuhaven_store::MemoryFileSystem;
 use nuhaven_store::{run_without_files, try_read_from_memory};
 
-use crate::support::{TestStore, create_chain, create_key_hash, create_slot};
+use crate::support::{TestStore, create_chain, create_format_1_chain, create_key_hash, create_slot};
 
 const MESSAGE_COUNT: u32 = 60;
 
 fn create_store() -> (MemoryFileSystem, TestStore) {
     let disk = MemoryFileSystem::default().with_read_time(Duration::from_millis(1));
     let mut store = TestStore::open(&disk, 1);
-    store.deliver_messages(&create_chain(0, 0..MESSAGE_COUNT, 30));
+    store.deliver_messages(&create_format_1_chain(0, 0..MESSAGE_COUNT, 30));
     assert!(store.reader.get_statistics().segment_count > 6);
     (disk, store)
 }
@@ -89,6 +89,14 @@ fn new_key_needs_no_read_once_maintenance_has_rebuilt_the_filter() {
     let start_time = disk.read_clock();
     assert_eq!(store.writer.find_by_key(MemberId(0), create_key_hash(1000)), None);
     assert_eq!(disk.read_clock(), start_time);
+}
+
+#[test]
+fn key_lookup_needs_no_read_in_a_log_without_message_format_1() {
+    let disk = MemoryFileSystem::default();
+    TestStore::open(&disk, 1).deliver_messages(&create_chain(0, 0..MESSAGE_COUNT, 30));
+    let lookup = Lookup::Key(MemberId(0), create_key_hash(0), 0);
+    assert_eq!(TestStore::open(&disk, 2).writer.try_look_up(lookup), Ok(Found::Nothing));
 }
 
 #[test]

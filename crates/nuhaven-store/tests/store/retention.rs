@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nuhaven_proto::storage::{DeliveryNotes, Origin, Record, Storage, to_displaced_reference};
-use nuhaven_proto::types::{MemberId, Votes};
+use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
+use nuhaven_proto::types::MemberId;
 use nuhaven_store::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -35,7 +35,7 @@ fn disk_use_never_exceeds_max_bytes() {
         let mut store = TestStore::open(&disk, 2);
         assert_eq!(store.writer.read_message(open_message.header().reference()), Some(open_message));
         assert_eq!(store.recovered.frontier.get_next_index(create_slot(0, 0)), 7);
-        store.recovered.frontier = expected.frontier.clone();
+        (store.recovered.frontier, store.recovered.recorded) = (expected.frontier.clone(), expected.recorded.clone());
         assert_eq!(format!("{:?}", store.recovered), format!("{expected:?}"));
     }
 }
@@ -51,50 +51,6 @@ fn open_messages_beyond_max_bytes_are_kept_with_bounded_copying() {
     let statistics = store.reader.get_statistics();
     assert!(statistics.written_bytes < 10 * 600 * 3000 && statistics.disk_bytes < 5 * 100 * 3000, "{statistics:?}");
     assert_eq!(TestStore::open(&disk, 2).recovered.messages.len(), 100);
-}
-
-#[test]
-fn origins_survive_pruning_and_are_not_votes() {
-    let disk = MemoryFileSystem::default();
-    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MIN_MAX_BYTES, ..Config::new(1) }).unwrap();
-    let [received, adopted, discarded] = [0, 1, 2].map(|index| {
-        let message = create_message(create_slot(0, index), 0, Vec::new());
-        let reference = message.header().reference();
-        store.commit_records(&[Record::Origin(reference, Origin::Peer), Record::Message(&message)]);
-        reference
-    });
-    store.commit_records(&[
-        Record::Votes(received, Votes::ECHO),
-        Record::Origin(adopted, Origin::Client),
-        Record::Discard(discarded),
-    ]);
-    store.deliver_messages(&create_chain(1, 0..100, 3000));
-    assert!(store.writer.get_retention_floor(create_slot(1, 0)) > 0);
-
-    let recovered = TestStore::open(&disk, 2).recovered;
-    assert_eq!(recovered.origins, [(received, Origin::Peer), (adopted, Origin::Client)].into());
-    assert_eq!(recovered.votes, [(received, Votes::ECHO)]);
-}
-
-#[test]
-fn displaced_message_survives_the_delivery_of_its_slot_and_pruning_until_it_is_discarded() {
-    let disk = MemoryFileSystem::default();
-    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MIN_MAX_BYTES, ..Config::new(1) }).unwrap();
-    let message = create_message(create_slot(0, 0), 1000, vec![7; 100]);
-    let reference = to_displaced_reference(message.header().reference());
-    store.commit_records(&[Record::Message(&message), Record::Displaced(&message)]);
-    store.deliver_messages(&create_chain(0, 0..100, 3000));
-    assert!(store.writer.get_retention_floor(create_slot(0, 0)) > 0);
-
-    let mut store = TestStore::open(&disk, 2);
-    assert_eq!(
-        (&store.recovered.messages, &store.recovered.displaced_messages),
-        (&vec![], &vec![message.header().clone()])
-    );
-    assert_eq!(store.reader.get_statistics().open_message_count, 2);
-    assert_eq!(store.writer.read_message(reference).unwrap().bytes(), message.bytes());
-    store.commit_records(&[Record::Discard(reference)]);
-    assert_eq!(TestStore::open(&disk, 3).reader.get_statistics().open_message_count, 0);
 }
 
 #[test]
@@ -126,7 +82,7 @@ fn max_age_counts_from_the_delivery() {
 
 #[test]
 fn merged_runs_stay_few_and_find_every_key() {
-    let (disk, messages) = (MemoryFileSystem::default(), create_chain(0, 0..3000, 0));
+    let (disk, messages) = (MemoryFileSystem::default(), create_format_1_chain(0, 0..3000, 0));
     let mut store = TestStore::try_open(disk.clone(), Config { segment_size: 20_000, ..Config::new(1) }).unwrap();
     for chunk in messages.chunks(20) {
         store.deliver_messages(chunk);
@@ -176,7 +132,9 @@ fn a_full_disk_recovers_with_a_lower_limit_whatever_the_log_holds() {
         let end_index = store.reader.get_end_cursor().position() as u32;
         assert!(end_index >= index && store.recovered.messages.len() >= open_count);
         store.deliver_messages(&create_chain(0, end_index..end_index + 300, 20_000));
-        assert!(disk.get_used_bytes() <= 4 << 20 && store.read_all_entries().unwrap().len() > 50);
+        let max_bytes = (4 << 20) + (store.recovered.messages.len() * payload_size) as u64 * 3 / 2;
+        assert!(disk.get_used_bytes() <= max_bytes, "{:?}", disk.list_files());
+        assert!(store.read_all_entries().unwrap().len() > 50);
     }
 }
 

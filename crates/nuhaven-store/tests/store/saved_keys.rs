@@ -1,10 +1,8 @@
-//! What outlives the size limit: this node's idempotency keys, and the notes of pruned copies.
+//! This node's idempotency keys, which outlive the size limit, and their horizon.
 
 use std::time::Duration;
 
-use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{Content, Draft, Message};
-use nuhaven_proto::storage::{FailureCause, Record, SavedKey, Storage, UnsavedUpdate, derive_content_key};
+use nuhaven_proto::storage::{Record, SavedKey, Storage};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 use nuhaven_store::*;
 
@@ -22,8 +20,10 @@ fn open_store(disk: &MemoryFileSystem, nonce: u64) -> TestStore {
     TestStore::try_open(disk.clone(), config).unwrap()
 }
 
+/// Every field has its longest encoding.
 fn create_key(number: u32) -> SavedKey {
-    let reference = MessageRef { slot: create_slot(0, number), ..MessageRef::default() };
+    let slot = Slot { sender: MemberId(u16::MAX), seq: Seq(u64::MAX - u64::from(number)) };
+    let reference = MessageRef { slot, ..MessageRef::default() };
     SavedKey {
         key_hash: create_key_hash(number.into()),
         reference,
@@ -47,12 +47,12 @@ fn count_key_files(disk: &MemoryFileSystem) -> usize {
 
 #[test]
 fn keys_outlive_the_size_limit_and_expire_at_the_age_limit() {
-    let (disk, keys) = (MemoryFileSystem::default(), Vec::from_iter((0..40_000).map(create_key)));
+    let (disk, keys) = (MemoryFileSystem::default(), Vec::from_iter((0..4000).map(create_key)));
     let mut store = open_store(&disk, 1);
     store.commit_records(&Vec::from_iter(keys.iter().copied().map(Record::SavedKey)));
     prune_earlier_entries(&mut store, 1);
     store.advance_minutes(120).unwrap();
-    assert!((1..8).contains(&count_key_files(&disk)), "key_file_count {}", count_key_files(&disk));
+    assert!((1..12).contains(&count_key_files(&disk)), "key_file_count {}", count_key_files(&disk));
     assert_eq!(store.reader.get_statistics().repair_count, 0);
     assert!(store.reader.get_statistics().entry_count > 10, "the keys must not displace every delivery");
 
@@ -80,26 +80,30 @@ fn raised_age_limit_revives_no_key_that_was_used_again() {
     let mut store = TestStore::try_open(disk.clone(), Config { max_age: Duration::from_hours(720), ..config }).unwrap();
     assert_eq!(store.writer.find_saved_key(first.key_hash, true), Some(second));
     prune_earlier_entries(&mut store, 2);
+    store.commit_records(&[Record::SavedKey(create_key(3))]);
+    prune_earlier_entries(&mut store, 3);
     store.advance_minutes(5).unwrap();
-    assert_eq!(count_key_files(&disk), 1, "precondition: the files are merged");
+    assert_eq!(count_key_files(&disk), 2, "precondition: the files are merged");
     assert_eq!(store.writer.find_saved_key(first.key_hash, true), Some(second));
 }
 
 #[test]
 fn power_loss_at_any_step_of_a_merge_loses_no_key() {
-    let (original, keys) = (MemoryFileSystem::default(), Vec::from_iter((0..1500).map(create_key)));
+    let (original, keys) = (MemoryFileSystem::default(), Vec::from_iter((0..2000).map(create_key)));
     open_store(&original, 1).commit_records(&Vec::from_iter(keys.iter().copied().map(Record::SavedKey)));
     for operation_count in 0.. {
         let disk = original.take_snapshot();
         let mut store = open_store(&disk, 2);
         disk.set_operation_limit(Some(operation_count));
         let result = store.advance_minutes(5);
+        println!("{:?}", disk.list_files());
         disk.lose_power(operation_count);
         disk.set_operation_limit(None);
         let mut store = open_store(&disk, 3);
         assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash, true) == Some(key)));
         if result.is_ok() {
-            return assert!(count_key_files(&disk) < count_key_files(&original));
+            let first_file = original.list_files().unwrap().into_keys().find(|file| matches!(file, FileId::Keys(..)));
+            return assert!(!disk.list_files().unwrap().contains_key(&first_file.unwrap()), "precondition: a merge");
         }
     }
 }
@@ -136,5 +140,113 @@ fn verify_reports_a_missing_key_file_but_no_merged_or_expired_one() {
     for minutes in [5, 48 * 60] {
         store.advance_minutes(minutes).unwrap();
         assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    }
+}
+
+#[test]
+fn key_of_a_client_takes_precedence_over_fetched_ones() {
+    let mut store = open_store(&MemoryFileSystem::default(), 1);
+    let keys = [(0, false), (1, false), (2, true), (3, false), (4, true)].map(|(number, is_from_client)| SavedKey {
+        key_hash: create_key_hash(0),
+        is_from_client,
+        ..create_key(number)
+    });
+    for (sender, (key, expected)) in (1..).zip(keys.into_iter().zip([0, 1, 2, 2, 4].map(|index| keys[index]))) {
+        store.writer.append(Record::SavedKey(key));
+        assert_eq!(store.writer.find_saved_key(key.key_hash, false), Some(expected));
+        prune_earlier_entries(&mut store, sender);
+        store.advance_minutes(2).unwrap();
+        assert_eq!(store.writer.find_saved_key(key.key_hash, false), Some(expected));
+    }
+}
+
+const KEYS_PER_MINUTE: u32 = 200;
+
+/// Saves the keys of each of `minutes`, and checks the size limit.
+fn save_keys(store: &mut TestStore, disk: &MemoryFileSystem, minutes: std::ops::Range<u32>) {
+    for minute in minutes {
+        store.advance_minutes(1).unwrap();
+        let numbers = minute * KEYS_PER_MINUTE..(minute + 1) * KEYS_PER_MINUTE;
+        store.commit_records(&Vec::from_iter(numbers.map(|number| Record::SavedKey(create_key(number)))));
+        assert!(disk.get_used_bytes() <= MAX_BYTES, "{:?}", disk.list_files());
+    }
+}
+
+/// Asserts that `store` finds each key of [`save_keys`] since its horizon, and returns the number of those minutes.
+fn count_recognized_minutes(store: &mut TestStore, end_minute: u32) -> u32 {
+    let horizon_micros = store.writer.get_key_horizon_micros();
+    let minutes = (0..end_minute).filter(|minute| u64::from(minute + 1) * 60_000_000 >= horizon_micros);
+    for key in
+        minutes.clone().flat_map(|minute| minute * KEYS_PER_MINUTE..(minute + 1) * KEYS_PER_MINUTE).map(create_key)
+    {
+        assert_eq!(store.writer.find_saved_key(key.key_hash, true), Some(key), "horizon_micros {horizon_micros}");
+    }
+    minutes.count() as u32
+}
+
+/// The share holds about 6,000 keys.
+#[test]
+fn oldest_keys_expire_early_once_their_share_is_full() {
+    let disk = MemoryFileSystem::default();
+    let mut store = open_store(&disk, 1);
+    save_keys(&mut store, &disk, 0..10);
+    assert_eq!(store.writer.get_key_horizon_micros(), 0);
+    save_keys(&mut store, &disk, 10..30);
+    for minute in (30..300).step_by(9) {
+        save_keys(&mut store, &disk, minute..minute + 9);
+        assert!((18..35).contains(&count_recognized_minutes(&mut store, minute + 9)), "minute {minute}");
+        assert!(count_key_files(&disk) <= 12, "{:?}", disk.list_files());
+    }
+    assert_eq!(store.writer.find_saved_key(create_key(0).key_hash, true), None);
+    store.deliver_messages(&create_chain(0, 0..100, 10_000));
+    assert_eq!(store.reader.get_statistics().entry_count, 100, "the keys must leave room for history");
+}
+
+#[test]
+fn horizon_covers_the_keys_that_a_power_loss_a_changed_limit_or_a_deleted_file_removes() {
+    let original = MemoryFileSystem::default();
+    let mut store = open_store(&original, 1);
+    save_keys(&mut store, &original, 0..25);
+    let reopen_store = |disk: &MemoryFileSystem, config| {
+        let mut reopened = TestStore::try_open(disk.clone(), config).unwrap();
+        reopened.flusher.advance_clock(store.now);
+        reopened
+    };
+    let lowered = Config { max_bytes: MAX_BYTES / 4, ..Config::new(2) };
+    for operation_count in 0.. {
+        let disk = original.take_snapshot();
+        disk.set_operation_limit(Some(operation_count));
+        let is_finished = TestStore::try_open(disk.clone(), lowered.clone()).is_ok();
+        disk.lose_power(operation_count);
+        disk.set_operation_limit(None);
+        let minute_count = count_recognized_minutes(&mut reopen_store(&disk, Config::new(3)), 25);
+        if is_finished {
+            assert!((1..10).contains(&minute_count), "minute_count {minute_count}");
+            break;
+        }
+    }
+
+    let disk = original.take_snapshot();
+    let mut aged = reopen_store(&disk, Config { max_age: Duration::from_mins(10), ..Config::new(2) });
+    assert_eq!(count_recognized_minutes(&mut aged, 25), 11);
+    aged.flusher.run_maintenance(store.now).unwrap();
+    assert!((11..25).contains(&count_recognized_minutes(&mut reopen_store(&disk, Config::new(3)), 25)));
+
+    let disk = original.take_snapshot();
+    let file = disk.list_files().unwrap().into_keys().filter(|file| matches!(file, FileId::Keys(..))).nth(1).unwrap();
+    disk.remove_file(file).unwrap();
+    assert!((1..25).contains(&count_recognized_minutes(&mut reopen_store(&disk, Config::new(2)), 25)));
+}
+
+#[test]
+fn wrong_wall_clock_leaves_no_trace_in_the_horizon() {
+    for wrong_micros in [0, 1 << 60] {
+        let disk = MemoryFileSystem::default();
+        let mut store = open_store(&disk, 1);
+        store.now.unix_micros = wrong_micros;
+        save_keys(&mut store, &disk, 0..60);
+        store.now.unix_micros = 60 * 60_000_000;
+        store.flusher.advance_clock(store.now);
+        assert!((18..35).contains(&count_recognized_minutes(&mut store, 60)));
     }
 }

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{Content, Draft, Evidence, Message};
+use nuhaven_proto::message::{CarrierDraft, Content, Draft, Evidence, Message};
 use nuhaven_proto::storage::{DeliveryNotes, Found, Gap, Lookup, LookupOwner, Purpose, Record, Recovered, Storage};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot, Votes};
 use nuhaven_store::*;
+
+static KEY: std::sync::LazyLock<NodeKey> = std::sync::LazyLock::new(|| NodeKey::from_seed([1; 32]));
 
 pub fn create_slot(sender: u16, index: u32) -> Slot {
     Slot { sender: MemberId(sender), seq: Seq::new(1, 1, index) }
@@ -18,7 +20,7 @@ pub fn create_message(slot: Slot, key: u64, payload: Vec<u8>) -> Message {
 
 pub fn sign_content(slot: Slot, timestamp_micros: u64, content: Content) -> Message {
     let prev = match slot.index() {
-        0 => Slot { seq: Seq::new(1, slot.seq.incarnation() - 1, 3), ..slot },
+        0 => Slot { seq: Seq::new(1, (slot.seq.incarnation() - 1).min(Seq::MIN_TERM - 1), 3), ..slot },
         index => slot.with_index(index - 1),
     };
     let draft = Draft {
@@ -28,8 +30,33 @@ pub fn sign_content(slot: Slot, timestamp_micros: u64, content: Content) -> Mess
         content,
         ..Draft::default()
     };
-    static KEY: std::sync::LazyLock<NodeKey> = std::sync::LazyLock::new(|| NodeKey::from_seed([1; 32]));
     draft.sign(&KEY).unwrap()
+}
+
+/// Returns the message that a release up to 0.6.0 would have signed.
+pub fn convert_to_format_1(message: &Message) -> Message {
+    let mut bytes = [&message.bytes()[..154], &message.bytes()[175..]].concat();
+    bytes[64] = 1;
+    let signature = KEY.sign(&Message::decode(bytes.clone().into()).unwrap().header().id().0);
+    bytes[..64].copy_from_slice(&signature);
+    Message::decode(bytes.into()).unwrap()
+}
+
+/// Returns a slot in a chain of carriers above `origin`.
+pub fn create_carrier_slot(origin: Slot, index: u32) -> Slot {
+    let term = Seq::MIN_TERM.max(origin.seq.term() + 2);
+    Slot { seq: Seq::new(origin.seq.roster_version(), term, index), ..origin }
+}
+
+pub fn create_carrier(index: u32, original: &Message) -> Message {
+    let slot = create_carrier_slot(original.header().slot(), index);
+    let prev = index.checked_sub(1).map(|index| MessageRef { slot: slot.with_index(index), id: MessageId::default() });
+    CarrierDraft { seq: slot.seq, prev, is_renumbered: original.header().is_format_1(), original }.sign(&KEY).unwrap()
+}
+
+/// Like [`create_chain`], in the only message format whose idempotency keys the log indexes.
+pub fn create_format_1_chain(sender: u16, indexes: std::ops::Range<u32>, payload_size: usize) -> Vec<Message> {
+    create_chain(sender, indexes, payload_size).iter().map(convert_to_format_1).collect()
 }
 
 pub fn create_key_hash(key: u64) -> KeyHash {
@@ -161,12 +188,12 @@ impl TestStore {
         }
     }
 
-    /// Writes every kind of record and of file, and returns the messages. The last one is open, and its payload has
+    /// Writes the records of the fixture `format-1`, and returns the messages. The last one is open, and its payload has
     /// only zeros, like an unwritten sector.
     pub fn write_sample_log(&mut self) -> Vec<Message> {
-        let mut messages = create_chain(0, 0..7, 30);
-        let open_message = create_message(create_slot(0, 7), 7, vec![0; 1100]);
-        let second = create_message(create_slot(0, 7), 8, Vec::new());
+        let mut messages = create_format_1_chain(0, 0..7, 30);
+        let open_message = convert_to_format_1(&create_message(create_slot(0, 7), 7, vec![0; 1100]));
+        let second = convert_to_format_1(&create_message(create_slot(0, 7), 8, Vec::new()));
         let evidence = Evidence { first: open_message.header().clone(), second: second.header().clone() };
         let gap = Gap { first_index: 0, last: create_slot(1, 9), last_id: Some(MessageId([9; 32])) };
         self.commit_records(&[Record::Roster(&"first roster".into()), Record::Evidence(&evidence), Record::Gap(gap)]);
@@ -175,7 +202,6 @@ impl TestStore {
         self.commit_records(&[
             Record::Discard(second.header().reference()),
             Record::Roster(&"second roster".into()),
-            Record::Incarnation(Seq::new(1, 1, 0)),
             Record::Message(&open_message),
             Record::Votes(open_message.header().reference(), Votes::ECHO),
         ]);

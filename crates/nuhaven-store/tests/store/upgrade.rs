@@ -1,13 +1,17 @@
-//! Directories of log formats 1 to 4.
+//! Directories of log formats 1 to 5.
 //!
-//! `format-1` is [`TestStore::write_sample_log`]. `release-0.1.0` is the directory of one of four nodes of that release,
+//! `format-1` is [`TestStore::write_sample_log`] with an incarnation. `format-5-pruned` has pruned aliases and remembered
+//! updates, key files, and every state of the sender's outbox. Release 0.6.0 wrote it with a `max_bytes` of 512 KiB.
+//!
+//! `release-0.1.0` is the directory of one of four nodes of that release,
 //! which was restarted once and killed with two pending messages, and what its API had returned.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use nuhaven_proto::storage::{Origin, Record, Storage};
-use nuhaven_proto::types::{KeyHash, MemberId, MessageId, Votes};
+use nuhaven_proto::recorded::RecordedUpdates;
+use nuhaven_proto::storage::{EntryKey, FailureCause, Origin, Record, Storage, to_displaced_reference};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, Seq, Votes};
 use nuhaven_store::*;
 use serde::Deserialize;
 
@@ -83,7 +87,9 @@ fn directory_of_the_released_binary_keeps_cursors_keys_pending_messages_and_vote
 fn power_loss_at_any_step_of_the_upgrade_loses_nothing() {
     let new_disk = MemoryFileSystem::default();
     TestStore::open(&new_disk, 1).write_sample_log();
-    let (expected, original) = (TestStore::open(&new_disk, 2), load_fixture("format-1"));
+    let (mut expected, original) = (TestStore::open(&new_disk, 2), load_fixture("format-1"));
+    expected.recovered.last_incarnation = Some(Seq::new(1, 1, 0));
+    expected.recovered.recorded = RecordedUpdates::from_frontier(&expected.recovered.frontier);
     for (operation_count, seed) in (0..40).flat_map(|count| (0..16).map(move |seed| (count, seed))) {
         let disk = original.take_snapshot();
         disk.set_operation_limit(Some(operation_count));
@@ -155,7 +161,7 @@ fn directory_of_format_3_opens_with_the_state_of_format_4() {
 #[test]
 fn directory_of_format_4_opens_with_the_state_of_format_5() {
     let (disk, mut expected) = (load_fixture("format-4"), TestStore::open(&load_fixture("format-5"), 2));
-    assert!(expected.recovered.saved_tip.take().is_some());
+    expected.recovered.saved_tip = None;
     for nonce in [2, 3] {
         let store = TestStore::open(&disk, nonce);
         assert_eq!(format!("{:?}", store.recovered), format!("{:?}", expected.recovered));
@@ -164,9 +170,86 @@ fn directory_of_format_4_opens_with_the_state_of_format_5() {
     }
 }
 
+/// Checks the records, aliases and keys of `format-5-pruned`, and returns the sender's 64 messages.
+fn check_pruned_fixture(store: &mut TestStore) -> Vec<nuhaven_proto::message::Message> {
+    let (own, filler) = (create_format_1_chain(0, 0..64, 10), create_format_1_chain(1, 165..200, 3000));
+    let alias = &create_format_1_chain(3, 0..1, 10)[0];
+    let expected = filler.iter().chain([alias, &own[59]]).map(|message| message.header().id());
+    assert!(expected.eq(list_ids(&store.read_all_entries().unwrap()).into_iter().take(37)));
+    assert_eq!(
+        store.reader.list_copy_ids(alias.header().id()).unwrap(),
+        [filler[34].header().id(), alias.header().id()]
+    );
+    for (index, header) in (0..).zip(own[..60].iter().map(|message| message.header())) {
+        let key = store.writer.find_saved_key(header.key_hash(), true).unwrap();
+        let expected = (header.reference(), create_key_hash(1000 + index), index != 1, Some(index));
+        assert_eq!((key.reference, key.content_key, key.is_from_client, key.timestamp_micros), expected);
+    }
+    let pruned_slots = [create_slot(0, 58), create_slot(1, 164), create_slot(2, 0)];
+    assert_eq!(store.reader.get_pruned_frontier().1, pruned_slots);
+    assert_eq!(
+        store.reader.find_resume_cursor(&[pruned_slots[0], create_slot(1, 190), pruned_slots[2]]).unwrap().position(),
+        251
+    );
+    assert_eq!(store.recovered.recorded.get_end(create_slot(0, 0)), 60);
+    own
+}
+
+#[test]
+fn outbox_of_format_5_stays_through_power_losses_until_it_is_imported() {
+    let (original, blob_key) = (load_fixture("format-5-pruned"), EntryKey { kind: 0, number: 62 });
+    for operation_count in 0.. {
+        let disk = original.take_snapshot();
+        disk.set_operation_limit(Some(operation_count));
+        let result = TestStore::try_open(disk.clone(), create_config(2)).and_then(|mut store| store.advance_minutes(2));
+        disk.lose_power(operation_count);
+        disk.set_operation_limit(None);
+        assert_eq!(verify(disk.clone()).unwrap().problems, []);
+        let mut store = TestStore::open(&disk, 3);
+        let own = check_pruned_fixture(&mut store);
+        let [pending, failed, displaced, fetched] = [60, 61, 62, 63].map(|index| own[index].header().reference());
+        let open_headers = [60, 61, 63].map(|index| own[index].header().clone());
+        assert_eq!(store.recovered.messages, open_headers);
+        assert_eq!(store.recovered.displaced_messages, [own[62].header().clone()]);
+        assert_eq!(store.writer.read_message(to_displaced_reference(displaced)).as_ref(), Some(&own[62]));
+        assert_eq!(store.recovered.origins, [(failed, Origin::Retired), (fetched, Origin::Peer)].into());
+        let failures = store.recovered.unsaved_updates.iter().map(|(reference, update)| (*reference, update.failure));
+        assert!(failures.eq([(pending, None), (failed, Some(FailureCause::Overtaken)), (displaced, None)]));
+
+        store.commit_records(&[Record::Blob(blob_key, Some(b"imported")), Record::LegacyOutboxImported]);
+        let mut store = TestStore::open(&disk, 4);
+        check_pruned_fixture(&mut store);
+        let recovered = &store.recovered;
+        assert_eq!((&recovered.messages[..], &recovered.votes[..]), (&open_headers[..], &[(pending, Votes::ECHO)][..]));
+        assert!(recovered.displaced_messages.is_empty() && recovered.origins.is_empty());
+        assert!(recovered.unsaved_updates.is_empty() && recovered.last_incarnation.is_none());
+        assert_eq!(store.writer.read_blob(blob_key).unwrap(), "imported");
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn keys_of_format_5_merge_with_new_ones() {
+    let disk = load_fixture("format-5-pruned");
+    let mut store = TestStore::open(&disk, 2);
+    let count_key_files = || disk.list_files().unwrap().keys().filter(|file| matches!(file, FileId::Keys(..))).count();
+    let key = store.writer.find_saved_key(create_key_hash(0), true).unwrap();
+    for number in 100..200 {
+        store
+            .writer
+            .append(Record::SavedKey(nuhaven_proto::storage::SavedKey { key_hash: create_key_hash(number), ..key }));
+        store.deliver_messages(&create_chain(4, number as u32 - 100..number as u32 - 99, 1000));
+        store.advance_minutes(1).unwrap();
+    }
+    assert!(!disk.list_files().unwrap().contains_key(&FileId::Keys(0x1e000, 0x2a000)) && count_key_files() < 9);
+    check_pruned_fixture(&mut TestStore::open(&disk, 3));
+}
+
 #[test]
 fn delivery_keeps_the_format_version_of_its_segment() {
-    for version in [1, 2, 3, 4] {
+    for version in 1..=5 {
         let mut store = TestStore::open(&load_fixture(&format!("format-{version}")), 2);
         store.deliver_messages(&create_chain(3, 0..1, 10));
         let ids = list_ids(&store.read_all_entries().unwrap());
@@ -177,7 +260,7 @@ fn delivery_keeps_the_format_version_of_its_segment() {
 
 #[test]
 fn only_deliveries_of_formats_1_and_2_predate_the_saved_keys() {
-    for (version, expected) in [(1, true), (2, true), (3, false), (4, false)] {
+    for (version, expected) in [(1, true), (2, true), (3, false), (4, false), (5, false)] {
         let mut store = TestStore::open(&load_fixture(&format!("format-{version}")), 2);
         let last_id = list_ids(&store.read_all_entries().unwrap()).pop().unwrap();
         let slot = store.reader.find_by_id(last_id).unwrap().unwrap().slot;

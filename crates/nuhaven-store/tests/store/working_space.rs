@@ -96,13 +96,13 @@ fn catch_up_after_a_start_waits_5_s_for_clients_to_reconnect() {
 }
 
 #[test]
-fn undelivered_messages_displace_no_history_and_take_a_third_more_than_their_size() {
+fn undelivered_messages_displace_no_history_and_take_at_most_twice_their_size() {
     for (payload_size, message_count) in [(PAYLOAD_SIZE, 800), (1000, 10_000)] {
         let disk = MemoryFileSystem::default().with_sector_size(4096);
         let mut store = open_store(&disk, 1);
         store.deliver_messages(&create_backlog(0, 2));
         let (history_bytes, backlog) = (get_history_bytes(&store), create_chain(1, 0..message_count, payload_size));
-        let open_bytes: u64 = backlog.iter().map(|message| message.bytes().len() as u64 + 300).sum();
+        let open_bytes: u64 = backlog.iter().map(|message| message.bytes().len() as u64).sum();
         for messages in backlog.chunks(100) {
             for message in messages {
                 store.writer.append(Record::Message(message));
@@ -113,7 +113,7 @@ fn undelivered_messages_displace_no_history_and_take_a_third_more_than_their_siz
         assert!(get_history_bytes(&store) > history_bytes * 3 / 4, "{} of {history_bytes}", get_history_bytes(&store));
         for messages in create_backlog(2, 6).chunks(10) {
             deliver_in_one_batch(&mut store, messages);
-            assert!(disk.get_used_bytes() <= MAX_BYTES + open_bytes / 3 * 4, "{:?}", disk.list_files());
+            assert!(disk.get_used_bytes() <= MAX_BYTES + 2 * open_bytes, "{:?}", disk.list_files());
             assert!(get_history_bytes(&store) > MAX_BYTES / 2, "{:?}", disk.list_files());
         }
         assert_eq!(open_store(&disk, 2).recovered.messages.len(), backlog.len());

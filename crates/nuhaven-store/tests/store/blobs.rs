@@ -1,0 +1,111 @@
+//! The engine's entries and blobs, which no peer has.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use nuhaven_proto::storage::{EntryKey, Record, Storage};
+use nuhaven_store::*;
+
+use crate::support::*;
+
+const KEY: EntryKey = EntryKey { kind: 1, number: 7 };
+const SECTOR_SIZE: u64 = 4096;
+
+fn open_store(disk: &MemoryFileSystem, nonce: u64) -> TestStore {
+    TestStore::try_open(disk.clone(), Config { max_bytes: 2 << 20, ..Config::new(nonce) }).unwrap()
+}
+
+/// Returns a copy of `disk` for each sector of a segment that has a run of `payload_byte`, with zeros in that sector.
+fn list_damaged_disks(disk: &MemoryFileSystem, payload_byte: u8) -> Vec<MemoryFileSystem> {
+    let mut disks = Vec::new();
+    for (file, content) in read_files(disk).into_iter().filter(|(file, _)| matches!(file, FileId::Segment(_))) {
+        for (offset, sector) in (0..).step_by(SECTOR_SIZE as usize).zip(content.chunks(SECTOR_SIZE as usize)) {
+            if sector.windows(32).any(|bytes| bytes == [payload_byte; 32]) {
+                let damaged = disk.take_snapshot();
+                damaged.write_chunks(file, offset, &[vec![0; sector.len()].into()]).unwrap();
+                disks.push(damaged);
+            }
+        }
+    }
+    assert!(!disks.is_empty());
+    disks
+}
+
+#[test]
+fn lasting_blob_survives_the_loss_of_any_sector_and_is_repaired() {
+    for is_relocated in [false, true] {
+        let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
+        let mut store = open_store(&disk, 1);
+        store.commit_records(&[Record::Blob(KEY, Some(&[200; 100]))]);
+        store.advance_minutes(1).unwrap();
+        for other in create_chain(1, 0..if is_relocated { 60 } else { 2 }, 60_000) {
+            store.deliver_messages(&[other]);
+            store.advance_minutes(1).unwrap();
+        }
+        assert_eq!(disk.list_files().unwrap().contains_key(&FileId::Segment(0)), !is_relocated);
+        for damaged in list_damaged_disks(&disk, 200) {
+            let is_repairable = |problem: &Problem| problem.description.contains("outbox") && problem.is_repairable;
+            assert!(verify(damaged.clone()).unwrap().problems.iter().any(is_repairable));
+            let mut store = open_store(&damaged, 2);
+            assert_eq!(store.writer.read_blob(KEY).unwrap(), [200; 100][..], "is_relocated {is_relocated}");
+            store.advance_minutes(1).unwrap();
+            assert!(!verify(damaged).unwrap().problems.iter().any(|problem| problem.description.contains("outbox")));
+        }
+    }
+}
+
+#[test]
+fn replaced_blob_never_falls_back_to_its_earlier_value() {
+    let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
+    let mut store = open_store(&disk, 1);
+    store.commit_records(&[Record::Blob(KEY, Some(&[100; 100]))]);
+    store.advance_minutes(1).unwrap();
+    store.commit_records(&[Record::Blob(KEY, Some(&[200; 60_000]))]);
+    for damaged in list_damaged_disks(&disk, 200) {
+        assert_eq!(open_store(&damaged, 2).writer.read_blob(KEY), None);
+    }
+}
+
+#[test]
+fn lost_sector_in_the_last_sync_discards_no_entry_and_no_blob_key() {
+    let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
+    open_store(&disk, 1)
+        .commit_records(&[Record::Blob(KEY, Some(&[200; 60_000])), Record::Entry(KEY, Some(&[200; 300]))]);
+    for damaged in list_damaged_disks(&disk, 200) {
+        assert_ne!(verify(damaged.clone()).unwrap().problems, []);
+        let recovered = open_store(&damaged, 2).recovered;
+        assert_eq!((recovered.entries, recovered.blob_keys), ([(KEY, vec![200; 300].into())].into(), vec![KEY]));
+    }
+}
+
+/// The entries and blobs of a full outbox take four times the size limit.
+#[test]
+fn full_outbox_displaces_no_history_and_is_not_rewritten_with_each_segment() {
+    let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
+    let (mut store, messages) = (open_store(&disk, 1), create_chain(0, 0..3000, 10_000));
+    let entries =
+        BTreeMap::from_iter((0..4096).map(|number| (EntryKey { kind: 1, number }, Bytes::from(vec![1; 300]))));
+    for (key, value) in &entries {
+        store.commit_records(&[Record::Blob(*key, Some(&[2; 1400])), Record::Entry(*key, Some(value))]);
+    }
+    store.advance_minutes(3).unwrap();
+    let control = &mut open_store(&MemoryFileSystem::default().with_sector_size(SECTOR_SIZE), 1);
+    let [written_bytes, control_bytes] = [&mut store, control].map(|store| {
+        store.deliver_messages(&messages[..2500]);
+        let start_bytes = store.reader.get_statistics().written_bytes;
+        for message in messages[2500..].chunks(1) {
+            store.deliver_messages(message);
+            assert!(store.reader.get_statistics().entry_count > 50, "{:?}", store.reader.get_statistics());
+        }
+        store.reader.get_statistics().written_bytes - start_bytes
+    });
+    assert!(written_bytes < 2 * control_bytes, "written_bytes {written_bytes}, control_bytes {control_bytes}");
+    let recovered = open_store(&disk, 2).recovered;
+    assert!(recovered.entries == entries && recovered.blob_keys.iter().eq(entries.keys()));
+
+    store.commit_records(&Vec::from_iter(
+        entries.keys().flat_map(|&key| [Record::Blob(key, None), Record::Entry(key, None)]),
+    ));
+    store.deliver_messages(&create_chain(1, 0..200, 10_000));
+    assert!(disk.get_used_bytes() <= 2 << 20, "{:?}", disk.list_files());
+}
