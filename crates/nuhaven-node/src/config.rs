@@ -300,7 +300,7 @@ impl Config {
             batch_interval: batch_interval_ms.map_or(Settings::default().batch_interval, Duration::from_millis),
             uplink_bytes_per_second: (uplink_mbit * BYTES_PER_MBIT) as u64,
             is_relay: relay,
-            retention_bytes: self.retention.get_max_bytes(),
+            ..Settings::default()
         }
     }
 

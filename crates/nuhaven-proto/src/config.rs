@@ -5,6 +5,10 @@ use std::time::Duration;
 use crate::roster::{Quota, Roster};
 use crate::wire::TagSize;
 
+/// The disk space beside the size limit of delivered history, for the undelivered messages of a catch-up.
+pub const WORKING_SPACE_BYTES: u64 = 256 << 20;
+/// How long a member that claims pruned history is asked for it without serving, before the history becomes a gap.
+pub const GAP_DEADLINE: Duration = Duration::from_secs(5);
 const MIN_VOTE_INTERVAL: Duration = Duration::from_millis(50);
 const FULL_VOTE_INTERVAL: Duration = Duration::from_millis(125);
 const FULL_SAMPLE_SIZE: u16 = 512;
@@ -35,8 +39,8 @@ pub struct Settings {
     pub uplink_bytes_per_second: u64,
     /// Whether this node accepts children in a relay tree.
     pub is_relay: bool,
-    /// The byte limit of the log. Catch-up holds about a quarter of it in undelivered messages at most.
-    pub retention_bytes: u64,
+    /// [`WORKING_SPACE_BYTES`], except in tests that fill it with a short backlog.
+    pub working_space_bytes: u64,
 }
 
 impl Default for Settings {
@@ -46,7 +50,7 @@ impl Default for Settings {
             batch_interval: Duration::from_millis(20),
             uplink_bytes_per_second: 25_000_000,
             is_relay: true,
-            retention_bytes: u64::MAX,
+            working_space_bytes: WORKING_SPACE_BYTES,
         }
     }
 }
@@ -147,7 +151,7 @@ impl Limits {
             min_vote_interval: settings.vote_interval.unwrap_or(scale_to_sample(FULL_VOTE_INTERVAL, sample_size)),
             batch_interval: settings.batch_interval,
             stall_timeout: Duration::from_millis(400) + 4 * vote_interval,
-            lookahead_count: (settings.retention_bytes / (16 << 10)).clamp(2048, 32_768),
+            lookahead_count: settings.working_space_bytes / (8 << 10),
         }
     }
 

@@ -172,7 +172,6 @@ impl ScenarioArguments {
             vote_interval: self.vote_interval_ms.map(Duration::from_millis),
             batch_interval: self.batch_interval_ms.map_or(defaults.batch_interval, Duration::from_millis),
             is_relay: !self.no_relay,
-            retention_bytes: self.retention_bytes.unwrap_or(defaults.retention_bytes),
             ..defaults
         }
     }

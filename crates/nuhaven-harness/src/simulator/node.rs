@@ -155,7 +155,7 @@ impl Node {
         let setup = Setup {
             settings: Settings {
                 uplink_bytes_per_second: pacing_rate.unwrap_or(settings.uplink_bytes_per_second),
-                retention_bytes: retention_bytes.unwrap_or(settings.retention_bytes),
+                working_space_bytes: options.working_space_bytes.unwrap_or(settings.working_space_bytes),
                 ..settings
             },
             key: self.key.clone(),

@@ -1,4 +1,4 @@
-//! A node records a gap only if every member lacks the message, or has not served it for [`GAP_TIMEOUT_MS`].
+//! A node records a gap only if every reachable member lacks the message, or has not served it for [`GAP_TIMEOUT_MS`].
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use nuhaven_store::{EntryBody, ReadOptions};
 
 use crate::script::{Run, Script, TOTALITY_MS, get_publication_index};
 
-pub const GAP_TIMEOUT_MS: u64 = 60_000;
+pub const GAP_TIMEOUT_MS: u64 = nuhaven_proto::config::GAP_DEADLINE.as_millis() as u64;
 const RESTART_MS: u64 = 250_000;
 const RETURNING: usize = 0;
 
@@ -70,9 +70,9 @@ fn history_that_one_member_outside_the_sample_retains_is_not_a_gap() {
 }
 
 #[test]
-fn history_whose_holders_are_paused_is_not_a_gap() {
+fn history_whose_holders_are_paused_briefly_is_not_a_gap() {
     let holders = [7, 8, 9];
-    for pause_ms in [0, 3000, 50_000] {
+    for pause_ms in [0, 3000] {
         let mut run = run_until_pruned(10, &holders);
         run.apply_operations(&[Pause], &holders);
         run.apply_operations(&[Restart], &[RETURNING]);
@@ -84,14 +84,15 @@ fn history_whose_holders_are_paused_is_not_a_gap() {
 }
 
 #[test]
-fn gap_is_recorded_after_the_timeout_and_delays_no_other_sender() {
-    let mut run = run_until_pruned(10, &[]);
-    run.apply_operations(&[Kill], &[9]);
+fn gap_is_recorded_after_the_deadline_and_delays_no_other_sender() {
+    let mut run = run_until_pruned(10, &[9]);
+    run.simulation
+        .set_packet_filter(Some(Box::new(|packet| packet.sender.index() != 9 || packet.class != Class::Pull)));
     run.apply_operations(&[Restart], &[RETURNING]);
-    for elapsed_ms in [10_000 + TOTALITY_MS, GAP_TIMEOUT_MS - 100] {
+    for elapsed_ms in [GAP_TIMEOUT_MS - 100, GAP_TIMEOUT_MS + 500] {
         run.run_until(RESTART_MS + elapsed_ms);
         assert_eq!(run.list_gaps(RETURNING), [], "elapsed_ms {elapsed_ms}");
-        assert_eq!(run.list_publications(RETURNING), UNRELATED, "elapsed_ms {elapsed_ms}");
+        assert_eq!(run.list_publications(RETURNING), UNRELATED[..1], "elapsed_ms {elapsed_ms}");
     }
     run.run_for(3 * TOTALITY_MS);
     let gaps = run.list_gaps(RETURNING);
@@ -151,7 +152,7 @@ fn restart_after_many_incarnations() -> (Run, usize) {
 #[test]
 fn long_incarnations_that_a_minority_retains_are_not_a_gap() {
     let (mut run, publication_count) = restart_after_many_incarnations();
-    run.run_for(2 * GAP_TIMEOUT_MS);
+    run.run_for(120_000);
     assert_eq!(run.list_gaps(RETURNING), []);
     assert_eq!(run.list_publications(RETURNING).len(), publication_count);
 }
@@ -250,7 +251,7 @@ fn damaged_message_becomes_a_gap_only_when_every_member_has_answered() {
     };
     let damaged_index = read_bodies(&run).len();
     assert!(damaged_index < MESSAGE_COUNT, "precondition: a message is damaged");
-    run.run_for(3 * GAP_TIMEOUT_MS);
+    run.run_for(180_000);
     assert_eq!(read_bodies(&run).len(), damaged_index);
     run.apply_operations(&[Restart], &[6]);
     run.run_for(TOTALITY_MS);

@@ -1,12 +1,12 @@
-//! The search for pruned history waits for every member that may hold it, and for nothing else.
+//! The search for pruned history waits for every reachable member that serves it, and for nothing else.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use nuhaven_harness::checker::Promise;
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
-use nuhaven_harness::simulator::{Action, DiskSpeed, Throttle};
+use nuhaven_harness::simulator::{Action, DiskSpeed, Packet, Throttle};
+use nuhaven_proto::config::WORKING_SPACE_BYTES;
 use nuhaven_proto::message::{Content, Draft, Header};
 use nuhaven_proto::types::{Class, Seq, Slot};
 use nuhaven_proto::wire;
@@ -18,6 +18,10 @@ use crate::script::{Run, Script, TOTALITY_MS};
 const RETURNING: usize = 0;
 const HOLDER: usize = 6;
 const RESTART_MS: u64 = 40_000;
+/// Many deadlines long.
+const MINUTE_MS: u64 = 60_000;
+/// The holder in the tests of a long search. It votes, while members 5 and 6 are offline.
+const SLOW_HOLDER: usize = 4;
 
 /// Node 1 publishes `message_count` messages, which only `holders` retain until [`RESTART_MS`].
 fn create_script(message_count: u64, holders: &[usize]) -> Script {
@@ -33,6 +37,35 @@ fn run_until_pruned(script: &Script) -> Run {
     run
 }
 
+/// Prolongs a search, by passing one response per second for the first 100 slots of node 1.
+struct SlowSearch {
+    response_count: Arc<AtomicU64>,
+}
+
+impl SlowSearch {
+    /// `is_passed` filters all other packets.
+    fn start(run: &mut Run, is_passed: impl Fn(&Packet) -> bool + Send + Sync + 'static) -> Self {
+        let response_count = Arc::new(AtomicU64::new(0));
+        let (counter, chain) = (response_count.clone(), run.get_publication(1, 0).header.slot().chain());
+        let is_searched = move |header: Header| (chain..chain.with_index(100)).contains(&header.slot());
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            if packet.class == Class::Pull && Header::decode(packet.bytes.clone()).is_ok_and(is_searched) {
+                counter.fetch_add(1, Ordering::Relaxed) == 0
+            } else {
+                is_passed(packet)
+            }
+        })));
+        Self { response_count }
+    }
+
+    fn run_until(&self, run: &mut Run, end_ms: u64) {
+        while run.get_time_ms() < end_ms {
+            run.run_until(end_ms.min(run.get_time_ms() + 1000));
+            self.response_count.store(0, Ordering::Relaxed);
+        }
+    }
+}
+
 #[test]
 fn history_that_a_slow_holder_serves_is_not_a_gap() {
     let mut script = create_script(1000, &[HOLDER]);
@@ -41,29 +74,29 @@ fn history_that_a_slow_holder_serves_is_not_a_gap() {
     let throttle = Throttle::Link { downlink: 1_000_000, uplink: 25_000 };
     run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
     run.apply_operations(&[Restart], &[RETURNING]);
-    run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
+    run.run_for(MINUTE_MS + TOTALITY_MS);
     assert_eq!(run.list_gaps(RETURNING), []);
     assert!(!run.is_ready(RETURNING), "precondition: the transfer outlasts the gap timeout");
-    run.run_for(5 * GAP_TIMEOUT_MS);
+    run.run_for(5 * MINUTE_MS);
     assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING).len()), (Vec::new(), 1000));
 }
 
 #[test]
-#[should_panic(expected = "known issue M60")]
-fn known_issue_m60_checker_allows_no_time_after_the_return_of_the_only_holder() {
+fn returning_node_delivers_current_updates_within_the_totality_limit_although_a_member_is_offline() {
     let mut script = create_script(100, &[HOLDER]);
+    let current = script.add_publication(RESTART_MS - 1000, 1, &[]);
     script.arguments.retention_bytes = Some(64 << 20);
     let mut run = run_until_pruned(&script);
     run.apply_operations(&[Kill], &[HOLDER]);
     run.apply_operations(&[Restart], &[RETURNING]);
-    // No round trip fits between the holder's return and the deadline.
+    // No round trip fits between the holder's return and the limit.
     run.run_for(TOTALITY_MS - 1);
+    assert_eq!(run.list_publications(RETURNING), [current]);
+    assert_eq!(Vec::from_iter(run.list_gaps(RETURNING).iter().map(|gap| gap.last.end())), [100]);
     run.apply_operations(&[Restart], &[HOLDER]);
     run.run_for(TOTALITY_MS);
-    assert_eq!(run.list_publications(RETURNING).len(), 100, "precondition: the history arrives in time");
     let violations = run.simulation.finish().violations;
-    assert!(violations.counts.keys().all(|&promise| promise == Promise::Totality), "precondition: {violations:#?}");
-    assert!(violations.is_empty(), "known issue M60: {violations:#?}");
+    assert!(violations.is_empty(), "{violations:#?}");
 }
 
 #[test]
@@ -89,13 +122,20 @@ fn search_soon_after_another_waits_for_a_paused_holder() {
     run.apply_operations(&[Restart], &[RETURNING, HOLDER]);
     run.apply_operations(&[Kill], &[5]);
     // The second message reaches the returning node neither by push nor by pull before the others have pruned it.
-    run.simulation.set_packet_filter(Some(Box::new(|packet| {
-        use nuhaven_proto::types::Class::{Control, Vote};
-        packet.receiver.index() != RETURNING || matches!(packet.class, Control | Vote)
+    let has_claimed = Arc::new(AtomicU64::new(0));
+    let claim_count = has_claimed.clone();
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
+        let is_claim = matches!(control, Some(wire::Packet::Holdings(holdings)) if !holdings.ranges.is_empty());
+        claim_count.fetch_add(u64::from(is_claim && packet.receiver.index() == RETURNING), Ordering::Relaxed);
+        packet.receiver.index() != RETURNING || packet.class <= Class::Control
     })));
-    run.run_for(15_000);
+    while has_claimed.load(Ordering::Relaxed) == 0 {
+        assert!(run.get_time_ms() < RESTART_MS + MINUTE_MS, "precondition: the holder claims the second message");
+        run.run_for(100);
+    }
     run.apply_operations(&[Pause], &[HOLDER]);
-    run.run_until(RESTART_MS + GAP_TIMEOUT_MS + 2 * TOTALITY_MS);
+    run.run_for(GAP_TIMEOUT_MS - 1500);
     assert_eq!(Vec::from_iter(run.list_gaps(RETURNING).iter().map(|gap| gap.last.sender.index())), [1]);
     run.simulation.set_packet_filter(None);
     run.apply_operations(&[Resume], &[HOLDER]);
@@ -105,31 +145,32 @@ fn search_soon_after_another_waits_for_a_paused_holder() {
 
 #[test]
 fn searching_node_votes_for_the_senders_whose_history_it_has() {
-    let mut script = create_script(100, &[]);
+    let mut script = create_script(100, &[SLOW_HOLDER]);
     let unrelated =
         Vec::from_iter((0..100).map(|index| script.add_publication(RESTART_MS + 6000 + 50 * index, 2, &[])));
     let related = script.add_publication(RESTART_MS + 11_000, 1, &[]);
     let mut run = run_until_pruned(&script);
     run.apply_operations(&[Kill], &[5, 6]);
     run.apply_operations(&[Restart], &[RETURNING]);
-    run.run_for(13_000);
-    assert!(!run.is_ready(RETURNING), "precondition: the search waits for the offline members");
+    SlowSearch::start(&mut run, |_| true).run_until(&mut run, RESTART_MS + 13_000);
+    assert!(!run.is_ready(RETURNING), "precondition: the search waits for the holder");
     assert_eq!(run.list_publications(3)[100..], [unrelated, vec![related]].concat());
     assert_eq!(run.simulation.get_engine(RETURNING).get_counters().following_starts, 0);
 }
 
 #[test]
-fn outages_of_the_searching_node_suspend_its_timeout_without_restarting_it() {
-    let mut run = run_until_pruned(&create_script(100, &[]));
-    run.apply_operations(&[Kill], &[HOLDER]);
+fn outages_of_the_searching_node_suspend_its_deadline_without_restarting_it() {
+    let mut run = run_until_pruned(&create_script(100, &[HOLDER]));
+    run.simulation.set_packet_filter(Some(Box::new(|packet| packet.class != Class::Pull)));
     run.apply_operations(&[Restart], &[RETURNING]);
-    for expected_gap_count in [0, 0, 1] {
-        run.run_for(25_000);
-        assert_eq!(run.list_gaps(RETURNING).len(), expected_gap_count);
-        run.apply_operations(&[Pause], &[RETURNING]);
-        run.run_for(20_000);
-        run.apply_operations(&[Resume], &[RETURNING]);
-    }
+    run.run_for(GAP_TIMEOUT_MS - 1000);
+    run.apply_operations(&[Pause], &[RETURNING]);
+    run.run_for(20_000);
+    run.apply_operations(&[Resume], &[RETURNING]);
+    run.run_for(1000);
+    assert_eq!(run.list_gaps(RETURNING), []);
+    run.run_for(GAP_TIMEOUT_MS - 1500);
+    assert_eq!(run.list_gaps(RETURNING).len(), 1);
 }
 
 /// Returns what [`RETURNING`] delivers if `holders` retain the first 50 of 100 messages, and no member retains the rest.
@@ -155,15 +196,13 @@ fn history_before_a_gap_is_delivered_if_enough_holders_report_it() {
     assert_eq!(fetch_prefix_from(&[14, 15, 16, 17, 18, 19]), Vec::from_iter(0..50));
 }
 
+/// One holder's word is no path to a confirmed id.
 #[test]
-#[should_panic(expected = "known issue M15")]
-fn known_issue_m15_history_before_a_gap_is_skipped_if_one_member_holds_it() {
-    let delivered = fetch_prefix_from(&[HOLDER]);
-    assert!(delivered.is_empty() || delivered == Vec::from_iter(0..50), "delivered {delivered:?}");
-    assert_eq!(delivered, Vec::from_iter(0..50), "known issue M15");
+fn history_before_a_gap_is_part_of_that_gap_if_one_member_holds_it() {
+    assert_eq!(fetch_prefix_from(&[HOLDER]), Vec::<u32>::new());
 }
 
-/// The packets that reach [`RETURNING`] offer as little proof as in M15, so a fix of that must keep this test passing.
+/// The packets that reach [`RETURNING`] offer as little proof as those of an honest single holder before a gap.
 #[test]
 fn second_version_of_pruned_history_is_not_delivered_from_its_only_holder() {
     const SENDER: usize = 5;
@@ -214,22 +253,20 @@ fn holder_whose_report_cannot_decide_its_messages_does_not_delay_later_ones() {
 
 #[test]
 fn searching_node_votes_for_the_sender_whose_history_it_lacks() {
-    let mut script = create_script(100, &[]);
+    let mut script = create_script(100, &[SLOW_HOLDER]);
     let update = script.add_publication(RESTART_MS + TOTALITY_MS, 1, &[]);
     let mut run = run_until_pruned(&script);
     run.apply_operations(&[Kill], &[5, 6]);
     run.apply_operations(&[Restart], &[RETURNING]);
-    run.run_for(3 * TOTALITY_MS);
-    let is_on_time = run.list_publications(3).contains(&update);
-    run.run_for(GAP_TIMEOUT_MS);
+    SlowSearch::start(&mut run, |_| true).run_until(&mut run, RESTART_MS + 3 * TOTALITY_MS);
+    assert!(!run.list_publications(RETURNING).contains(&update), "precondition: the search waits for the holder");
     assert!(run.list_publications(3).contains(&update));
-    assert!(is_on_time);
 }
 
 #[test]
 fn searching_node_votes_for_restarted_senders_and_for_replies_that_it_cannot_deliver() {
     for (leave, rejoin) in [(Kill, Restart), (Partition, Heal)] {
-        let mut script = create_script(100, &[]);
+        let mut script = create_script(100, &[SLOW_HOLDER]);
         (script.options.monitor, script.arguments.retention_bytes) = (true, Some(64 << 20));
         let start_ms = RESTART_MS + TOTALITY_MS;
         let first = script.add_publication(start_ms, 1, &[]);
@@ -241,15 +278,19 @@ fn searching_node_votes_for_restarted_senders_and_for_replies_that_it_cannot_del
         run.run_until(RESTART_MS);
         run.apply_operations(&[Kill], &[5, 6]);
         run.apply_operations(&[rejoin], &[RETURNING]);
-        run.run_until(start_ms + 4000);
+        let search = SlowSearch::start(&mut run, |_| true);
+        search.run_until(&mut run, start_ms + 4000);
         run.apply_operations(&[Kill, Restart], &[1]);
-        run.run_for(2 * TOTALITY_MS);
-        assert!(run.list_publications(RETURNING).is_empty(), "precondition: the search waits for the offline members");
+        search.run_until(&mut run, start_ms + 4000 + 2 * TOTALITY_MS);
+        assert!(!run.list_publications(RETURNING).contains(&first), "precondition: the search waits for the holder");
         assert_eq!(run.list_publications(3), Vec::from_iter(0..123), "{leave:?}");
-        run.run_for(GAP_TIMEOUT_MS);
-        assert_eq!(run.list_publications(RETURNING).last(), Some(&122));
-        let violations = run.simulation.finish().violations;
-        assert!(violations.is_empty(), "{violations:#?}");
+        run.simulation.set_packet_filter(None);
+        run.run_for(TOTALITY_MS);
+        assert_eq!(run.list_publications(RETURNING), Vec::from_iter(0..123), "{leave:?}");
+        // The filter has withheld the history from a reachable node.
+        let mut violations = run.simulation.finish().violations;
+        violations.counts.remove(&nuhaven_harness::checker::Promise::Totality);
+        assert!(violations.counts.is_empty(), "{violations:#?}");
     }
 }
 
@@ -272,20 +313,19 @@ fn tip_beside_a_fork_is_fetched_after_the_members_that_have_pruned_it_restart() 
 
 #[test]
 fn holder_is_awaited_while_the_disk_of_the_searching_node_blocks() {
-    const MESSAGE_COUNT: u64 = 20 + 2 * GAP_TIMEOUT_MS / 50;
-    let mut script = create_script(20, &[HOLDER]);
-    (20..MESSAGE_COUNT).for_each(|index| _ = script.add_publication(RESTART_MS + 50 * index, 2, &[]));
+    const MESSAGE_COUNT: u64 = 100 + 2 * MINUTE_MS / 50;
+    let mut script = create_script(100, &[HOLDER]);
+    (100..MESSAGE_COUNT).for_each(|index| _ = script.add_publication(RESTART_MS + 50 * index, 2, &[]));
     let mut run = run_until_pruned(&script);
-    // The holder's first response arrives after the unsynced writes have reached their limit.
-    run.simulation
-        .set_packet_filter(Some(Box::new(|packet| packet.class != Class::Pull || packet.sender.index() != HOLDER)));
+    // The transfer lasts until the unsynced writes have reached their limit.
+    let search = SlowSearch::start(&mut run, |_| true);
     run.apply_operations(&[Restart], &[RETURNING]);
-    run.run_for(TOTALITY_MS);
+    search.run_until(&mut run, RESTART_MS + TOTALITY_MS);
     let speed = DiskSpeed { fsync_time: Duration::from_secs(3600), bytes_per_second: None };
     run.simulation.apply_action(&Action::SetThrottle(vec![RETURNING], Some(Throttle::Disk(speed))));
-    run.run_for(GAP_TIMEOUT_MS - 2 * TOTALITY_MS);
+    search.run_until(&mut run, RESTART_MS + MINUTE_MS);
     run.simulation.set_packet_filter(None);
-    run.run_for(2 * GAP_TIMEOUT_MS);
+    run.run_for(2 * MINUTE_MS);
     run.simulation.apply_action(&Action::SetThrottle(vec![RETURNING], None));
     run.run_for(2 * TOTALITY_MS);
     let delivered_count = run.list_publications(RETURNING).len() as u64;
@@ -304,7 +344,7 @@ fn holder_is_awaited_while_the_searching_node_lacks_the_roster_of_its_messages()
         !matches!(control, Some(wire::Packet::Roster(_)))
     })));
     run.apply_operations(&[Wipe, Restart], &[RETURNING]);
-    run.run_for(2 * GAP_TIMEOUT_MS);
+    run.run_for(2 * MINUTE_MS);
     assert!(run.list_publications(RETURNING).is_empty(), "precondition: roster version 1 is missing");
     run.simulation.set_packet_filter(None);
     run.run_for(2 * TOTALITY_MS);
@@ -384,13 +424,13 @@ fn intact_records_between_corrupt_ones_are_delivered_if_a_member_is_offline() {
 
 #[test]
 fn intact_records_between_unreadable_ones_are_delivered() {
-    // With 8 MiB, the node has only the headers of most messages until they are the next to deliver.
-    for (max_bytes, timeout_count) in [(1 << 30, 1), (8 << 20, CORRUPT_PUBLICATIONS.len() as u64)] {
+    // With a working space of 8 MiB, the node has only the headers of most messages until they are the next to deliver.
+    for (max_bytes, timeout_count) in [(WORKING_SPACE_BYTES, 1), (8 << 20, CORRUPT_PUBLICATIONS.len() as u64)] {
         let mut script = create_script(HELD_COUNT.into(), &[RETURNING, 2]);
         script.arguments.node_count = 4;
         script.set_payload_size(60_000);
         script.add_publication(RESTART_MS - 1000, 1, &[]);
-        script.options.retention_bytes_by_node.insert(RETURNING, max_bytes);
+        script.options.working_space_bytes = Some(max_bytes);
         let mut run = run_until_pruned(&script);
         // A holder claims an unreadable record, and neither serves nor refuses it.
         run.simulation.set_packet_filter(Some(Box::new(|packet| {
@@ -404,34 +444,31 @@ fn intact_records_between_unreadable_ones_are_delivered() {
     }
 }
 
+/// The later messages exceed the working space, so the others prune them before the node can fetch them.
 #[test]
-#[should_panic(expected = "known issue M36")]
-fn known_issue_m36_unreadable_segment_is_awaited_while_its_holder_serves_later_history() {
-    let mut script = create_script(1500, &[HOLDER]);
-    script.set_payload_size(2000);
-    script.options.segment_size = Some(16 << 10);
-    let mut run = run_until_pruned(&script);
+fn unreadable_segment_becomes_a_gap_although_its_holder_could_serve_later_history_without_end() {
+    let mut script = create_script(20, &[HOLDER, RETURNING]);
+    (0..MINUTE_MS / 50).for_each(|index| _ = script.add_publication(RESTART_MS - 20_000 + 50 * index, 1, &[]));
+    script.set_payload_size(60_000);
+    (script.options.segment_size, script.options.working_space_bytes) = (Some(256 << 10), Some(8 << 20));
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    run.run_until(15_000);
     run.apply_operations(&[Kill, Restart], &[HOLDER]);
-    run.run_for(TOTALITY_MS);
+    run.run_until(RESTART_MS);
     run.simulation.get_file_system(HOLDER).fail_reads(Some("0000000000000000.log"));
-    let throttle = Throttle::Link { downlink: 1_000_000, uplink: 25_000 };
-    run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
     run.apply_operations(&[Restart], &[RETURNING]);
-    run.run_for(GAP_TIMEOUT_MS - 1000);
+    run.run_for(GAP_TIMEOUT_MS);
     assert_eq!(run.list_gaps(RETURNING), []);
-    run.run_for(4 * TOTALITY_MS);
-    assert!(!run.is_ready(RETURNING), "precondition: the transfer outlasts the gap timeout");
-    let has_timely_gap = !run.list_gaps(RETURNING).is_empty();
-    run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], None));
-    run.run_for(2 * TOTALITY_MS + if has_timely_gap { 0 } else { GAP_TIMEOUT_MS });
-    // A segment holds at most eight of the messages.
+    run.run_for(2 * TOTALITY_MS);
+    assert!(!run.list_gaps(RETURNING).is_empty());
+    run.run_for(MINUTE_MS);
     let delivered = run.list_publications(RETURNING);
-    assert!(delivered.ends_with(&Vec::from_iter(8..1500)), "delivered {delivered:?}");
-    assert!(has_timely_gap, "known issue M36: the unreadable records are still awaited");
+    assert!(delivered.ends_with(&Vec::from_iter(20..20 + MINUTE_MS as u32 / 50)), "delivered {delivered:?}");
 }
 
 #[test]
-fn holder_serves_the_history_once_its_read_errors_end_after_the_gap_timeout() {
+fn holder_serves_the_history_if_its_read_errors_end_before_the_deadline() {
     let mut script = create_script(20, &[HOLDER]);
     script.options.segment_size = Some(16 << 10);
     script.set_payload_size(2000);
@@ -440,19 +477,19 @@ fn holder_serves_the_history_once_its_read_errors_end_after_the_gap_timeout() {
     run.run_for(TOTALITY_MS);
     run.simulation.get_file_system(HOLDER).fail_reads(Some(".log"));
     run.apply_operations(&[Kill], &[5]);
-    run.apply_operations(&[Restart], &[RETURNING]);
-    // The restart makes the search outlast the read errors.
-    run.run_for(GAP_TIMEOUT_MS / 2);
-    run.apply_operations(&[Kill, Restart], &[RETURNING]);
-    run.run_for(GAP_TIMEOUT_MS / 2 + 2 * TOTALITY_MS);
+    // The restarts make the read errors outlast a deadline, but no search.
+    for _ in 0..4 {
+        run.apply_operations(&[Kill, Restart], &[RETURNING]);
+        run.run_for(GAP_TIMEOUT_MS - 1000);
+    }
     assert!(run.list_publications(RETURNING).is_empty(), "precondition: the history is unreadable");
     run.simulation.get_file_system(HOLDER).fail_reads(None);
-    run.run_for(GAP_TIMEOUT_MS);
+    run.run_for(TOTALITY_MS);
     assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING)), (Vec::new(), Vec::from_iter(0..20)));
 }
 
-/// Nodes 1 and 2 cite each other and restart in turn. Their history is several times the size limit of [`RETURNING`].
-/// Returns once [`RETURNING`], with a limit of 8 MiB, has delivered 30 of the 480 maps that only [`HOLDER`] retains.
+/// Nodes 1 and 2 cite each other and restart in turn. Their history is several times the working space of [`RETURNING`].
+/// Returns once [`RETURNING`], with a working space of 8 MiB, has delivered 30 of the 480 maps that only [`HOLDER`] retains.
 fn start_catch_up_from_one_holder() -> Run {
     const ROUND_COUNT: u64 = 10;
     const ROUND_MS: u64 = 2500;
@@ -463,7 +500,7 @@ fn start_catch_up_from_one_holder() -> Run {
         links = Vec::from_iter(last);
     }
     script.set_payload_size(65_536);
-    script.options.retention_bytes_by_node.insert(RETURNING, 8 << 20);
+    script.options.working_space_bytes = Some(8 << 20);
     let mut run = script.start_run();
     run.apply_operations(&[Kill], &[RETURNING]);
     for round in 1..ROUND_COUNT {
@@ -480,7 +517,7 @@ fn start_catch_up_from_one_holder() -> Run {
 }
 
 #[test]
-fn holder_that_crashes_during_a_catch_up_is_awaited_for_one_gap_timeout() {
+fn holder_that_crashes_during_a_catch_up_is_awaited_for_the_next_and_for_the_deferred_messages() {
     let mut run = start_catch_up_from_one_holder();
     run.apply_operations(&[Kill], &[HOLDER]);
     run.run_for(GAP_TIMEOUT_MS - 1000);
@@ -491,17 +528,12 @@ fn holder_that_crashes_during_a_catch_up_is_awaited_for_one_gap_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M62")]
-fn known_issue_m62_holder_that_stops_serving_is_awaited_for_each_part_of_a_full_backlog() {
+fn holder_that_stops_serving_is_not_awaited_for_each_part_of_a_full_backlog() {
     let mut run = start_catch_up_from_one_holder();
     run.simulation
         .set_packet_filter(Some(Box::new(|packet| packet.sender.index() != HOLDER || packet.class != Class::Pull)));
-    let timeout_count = (1..=40).find(|_| {
-        run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
-        run.is_ready(RETURNING)
-    });
-    let timeout_count = timeout_count.expect("precondition: the search ends");
-    assert_eq!(timeout_count, 1, "known issue M62");
+    run.run_for(2 * GAP_TIMEOUT_MS + TOTALITY_MS);
+    assert!(run.is_ready(RETURNING), "gaps {:?}", run.list_gaps(RETURNING));
 }
 
 /// The retained message decides the id of the last pruned one, whose header decides all others.
@@ -510,7 +542,7 @@ fn full_backlog_fetches_the_header_of_a_decided_id() {
     let mut script = create_script(HELD_COUNT.into(), &[HOLDER, RETURNING]);
     script.set_payload_size(60_000);
     script.add_publication(RESTART_MS - 1000, 1, &[]);
-    script.options.retention_bytes_by_node.insert(RETURNING, 8 << 20);
+    script.options.working_space_bytes = Some(8 << 20);
     let mut run = run_until_pruned(&script);
     run.apply_operations(&[Restart], &[RETURNING]);
     run.simulation.run_for(Duration::from_millis(4 * TOTALITY_MS));
@@ -519,10 +551,10 @@ fn full_backlog_fetches_the_header_of_a_decided_id() {
 }
 
 #[test]
-fn pruned_history_beyond_the_size_limit_is_transferred_about_once() {
+fn pruned_history_beyond_the_working_space_is_transferred_about_once() {
     let mut script = create_script(HELD_COUNT.into(), &[HOLDER, RETURNING]);
     script.set_payload_size(60_000);
-    script.options.retention_bytes_by_node.insert(RETURNING, 8 << 20);
+    script.options.working_space_bytes = Some(8 << 20);
     let mut run = run_until_pruned(&script);
     let pulled_bytes = Arc::new(AtomicU64::new(0));
     let counted_bytes = pulled_bytes.clone();
@@ -551,7 +583,7 @@ fn measure_disk_usage_of_search(offline_nodes: &[usize]) -> f64 {
     run.apply_operations(&[Kill], offline_nodes);
     run.apply_operations(&[Restart], &[RETURNING]);
     let mut peak_bytes = 0;
-    while run.get_time_ms() < RESTART_MS + GAP_TIMEOUT_MS + TOTALITY_MS {
+    while run.get_time_ms() < RESTART_MS + MINUTE_MS + TOTALITY_MS {
         run.run_for(500);
         peak_bytes = peak_bytes.max(run.simulation.get_file_system(RETURNING).get_used_bytes());
     }
@@ -560,22 +592,21 @@ fn measure_disk_usage_of_search(offline_nodes: &[usize]) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue M37")]
-fn known_issue_m37_search_that_waits_for_an_offline_member_exceeds_the_size_limit() {
+fn search_with_an_offline_member_stays_near_the_size_limit() {
     let usage = measure_disk_usage_of_search(&[]);
     assert!(usage <= 2.0, "precondition: usage {usage} with all members online");
     let usage = measure_disk_usage_of_search(&[HOLDER]);
-    assert!(usage <= 2.0, "known issue M37: usage {usage}");
+    assert!(usage <= 2.0, "usage {usage}");
 }
 
-/// The other members need every vote of [`RETURNING`]. Member 4 serves all but the first message, and member 2 cites the searched sender.
+/// The other members need every vote of [`RETURNING`]. Member 2 cites the searched sender.
 #[test]
 fn searching_node_with_a_full_backlog_keeps_voting() {
     const MAX_BYTES: u64 = 8 << 20;
     const MESSAGE_COUNT: u32 = 600;
     let start_ms = RESTART_MS + TOTALITY_MS;
     for loses_pushes in [false, true] {
-        let mut script = create_script(1, &[4]);
+        let mut script = create_script(100, &[SLOW_HOLDER]);
         let first = script.add_publication(start_ms - 2000, 1, &[]);
         for index in 0..MESSAGE_COUNT {
             script.add_publication(
@@ -585,26 +616,25 @@ fn searching_node_with_a_full_backlog_keeps_voting() {
             );
         }
         script.set_payload_size(65_536);
-        script.options.retention_bytes_by_node.insert(RETURNING, MAX_BYTES);
-        script.options.monitor = true;
+        (script.options.working_space_bytes, script.options.monitor) = (Some(MAX_BYTES), true);
         let mut run = run_until_pruned(&script);
-        run.apply_operations(&[Kill], &[4, 5, 6]);
-        corrupt_publication(&run, 4, 0);
-        run.apply_operations(&[Restart], &[4, RETURNING]);
-        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        run.apply_operations(&[Kill], &[5, 6]);
+        run.apply_operations(&[Restart], &[RETURNING]);
+        let search = SlowSearch::start(&mut run, move |packet| {
             let is_lost = |slot: Slot| loses_pushes && slot.index() % 10 == 9;
             packet.receiver.index() != RETURNING
                 || !matches!(packet.class, Class::Inject | Class::Push)
                 || !wire::RoutedMessage::decode(packet.bytes.clone())
                     .is_some_and(|routed| is_lost(routed.message.header().slot()))
-        })));
-        run.run_until(start_ms + 60 * u64::from(MESSAGE_COUNT) + TOTALITY_MS);
-        assert!(run.list_publications(RETURNING).is_empty(), "precondition: the search waits for the offline members");
-        assert_eq!(run.list_publications(3).len() as u32, 2 + MESSAGE_COUNT, "loses_pushes {loses_pushes}");
-        run.run_for(GAP_TIMEOUT_MS);
+        });
+        search.run_until(&mut run, start_ms + 60 * u64::from(MESSAGE_COUNT) + TOTALITY_MS);
+        assert!(!run.list_publications(RETURNING).contains(&first), "precondition: the search waits for the holder");
+        assert_eq!(run.list_publications(3).len() as u32, 101 + MESSAGE_COUNT, "loses_pushes {loses_pushes}");
+        run.simulation.set_packet_filter(None);
+        run.run_for(2 * TOTALITY_MS);
         let mut delivered = run.list_publications(RETURNING);
         delivered.sort_unstable();
-        assert_eq!(delivered, Vec::from_iter(1..2 + MESSAGE_COUNT), "loses_pushes {loses_pushes}");
+        assert_eq!(delivered, Vec::from_iter(0..101 + MESSAGE_COUNT), "loses_pushes {loses_pushes}");
     }
 }
 
@@ -613,22 +643,23 @@ fn searching_node_with_a_full_backlog_keeps_voting() {
 fn updates_that_searching_nodes_have_voted_for_survive_the_loss_of_the_senders_disk() {
     const SENDER: usize = 1;
     const SEARCHING_NODES: [usize; 2] = [RETURNING, 2];
-    let mut script = create_script(1, &[]);
+    let mut script = create_script(100, &[SENDER]);
     script.arguments.node_count = 4;
     let start_ms = RESTART_MS + TOTALITY_MS;
     let saved = Vec::from_iter((0..100).map(|index| script.add_publication(start_ms + 60 * index, SENDER, &[])));
     script.set_payload_size(65_536);
-    script.options.retention_bytes_by_node.extend(SEARCHING_NODES.map(|node| (node, 8 << 20)));
+    script.options.working_space_bytes = Some(8 << 20);
     let mut run = run_until_pruned(&script);
     run.apply_operations(&[Kill], &[2, 3]);
     run.apply_operations(&[Wipe], &[2]);
     run.apply_operations(&[Restart], &SEARCHING_NODES);
-    run.run_until(start_ms + 60 * saved.len() as u64 + 2000);
+    SlowSearch::start(&mut run, |_| true).run_until(&mut run, start_ms + 60 * saved.len() as u64 + 2000);
     assert!(run.list_publications(SENDER).ends_with(&saved), "precondition: the sender has delivered the updates");
     for node in SEARCHING_NODES {
-        assert!(run.list_publications(node).is_empty(), "precondition: node {node} waits for the offline member");
+        assert!(!run.list_publications(node).contains(&saved[0]), "precondition: node {node} waits for the holder");
     }
     run.apply_operations(&[Kill, Wipe], &[SENDER]);
+    run.simulation.set_packet_filter(None);
     run.apply_operations(&[Restart], &[SENDER, 3]);
     run.run_for(2 * TOTALITY_MS);
     for node in 0..4 {

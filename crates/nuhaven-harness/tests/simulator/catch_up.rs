@@ -36,7 +36,11 @@ fn catch_up_of_one_sender_stays_within_the_size_limit() {
     let sender = (0..5).max_by_key(|&node| count_publications(node)).unwrap();
     let node = (sender + 1) % 5;
     scenario.publications.retain(|item| item.node == sender);
-    let options = Options { retention_bytes_by_node: [(node, MAX_BYTES)].into(), ..Options::default() };
+    let options = Options {
+        working_space_bytes: Some(MAX_BYTES),
+        retention_bytes_by_node: [(node, MAX_BYTES)].into(),
+        ..Options::default()
+    };
     let mut simulation = Simulation::new(scenario, options).unwrap();
     simulation.apply_operation_at(1000, Kill, [node]);
     simulation.apply_operation_at(30_000, Restart, [node]);
@@ -257,21 +261,21 @@ fn known_issue_m12_backlog_that_fits_the_link_in_five_seconds_takes_longer() {
 
 /// Wipes a node with 8 MiB when only three of nine others retain its backlog of about 38 MB. Returns that node, and
 /// the number of messages in the backlog.
-fn wipe_behind_pruned_backlog() -> (Simulation, usize, u64) {
+fn wipe_behind_pruned_backlog(working_space_bytes: Option<u64>) -> (Simulation, usize, u64) {
     let scenario = parse_scenario("--nodes 10 --rate 300 --duration 45");
     let count_publications = |node| scenario.publications.iter().filter(|item| item.node == node).count();
     let node = (0..10).min_by_key(|&node| count_publications(node)).unwrap();
     let backlog_count = scenario.publications.partition_point(|item| item.at < Duration::from_secs(29)) as u64;
     let limits = (4..=10).map(|offset| ((node + offset) % 10, 8 << 20));
-    let options = Options { retention_bytes_by_node: limits.collect(), ..Options::default() };
+    let options = Options { retention_bytes_by_node: limits.collect(), working_space_bytes, ..Options::default() };
     let mut simulation = Simulation::new(scenario, options).unwrap();
     [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(30_000, operation, [node]));
     (simulation, node, backlog_count)
 }
 
 /// Returns whether the wiped node has delivered its backlog after 5 s and after 12 s.
-fn fetch_pruned_backlog() -> [bool; 2] {
-    let (mut simulation, node, backlog_count) = wipe_behind_pruned_backlog();
+fn fetch_pruned_backlog(working_space_bytes: Option<u64>) -> [bool; 2] {
+    let (mut simulation, node, backlog_count) = wipe_behind_pruned_backlog(working_space_bytes);
     [35_000, 42_000].map(|at_ms| {
         simulation.run_until_ms(at_ms);
         let counters = simulation.get_engine(node).get_counters();
@@ -281,13 +285,13 @@ fn fetch_pruned_backlog() -> [bool; 2] {
 
 #[test]
 fn later_messages_in_a_full_backlog_do_not_delay_the_next_ones() {
-    let [_, is_complete] = fetch_pruned_backlog();
+    let [_, is_complete] = fetch_pruned_backlog(Some(8 << 20));
     assert!(is_complete, "the catch-up has stalled");
 }
 
 /// Each incarnation gets room in the full backlog only once the one before it is delivered.
 #[test]
-fn pruned_incarnations_beyond_the_size_limit_arrive_within_the_totality_limit() {
+fn pruned_incarnations_beyond_the_working_space_arrive_within_the_totality_limit() {
     const WIPE_MS: u64 = 130_000;
     let restart_times_ms = (0..60).map(|index| index * 2000);
     let add_load = |script: Script, at_ms| script.with_load(at_ms + 500..at_ms + 900, 1..2);
@@ -296,6 +300,7 @@ fn pruned_incarnations_beyond_the_size_limit_arrive_within_the_totality_limit() 
     script.arguments.network = Network::Lan;
     script.options.max_age_by_node = [0, 13, 14, 15].map(|node| (node, Duration::from_secs(3600))).into();
     script.options.retention_bytes_by_node.insert(0, 8 << 20);
+    script.options.working_space_bytes = Some(8 << 20);
     let message_count = script.publications.len() as u64;
     let mut simulation = script.start();
     for at_ms in restart_times_ms {
@@ -308,16 +313,14 @@ fn pruned_incarnations_beyond_the_size_limit_arrive_within_the_totality_limit() 
 }
 
 #[test]
-#[should_panic(expected = "known issue M19")]
-fn known_issue_m19_small_size_limit_bounds_the_bytes_fetched_per_round_trip() {
-    let [is_on_time, _] = fetch_pruned_backlog();
-    assert!(is_on_time, "known issue M19");
+fn small_size_limit_does_not_slow_a_catch_up() {
+    let [is_on_time, _] = fetch_pruned_backlog(None);
+    assert!(is_on_time);
 }
 
 #[test]
-#[should_panic(expected = "known issue M64")]
-fn known_issue_m64_catch_up_of_many_senders_exceeds_the_size_limit() {
-    let (mut simulation, node, backlog_count) = wipe_behind_pruned_backlog();
+fn catch_up_of_many_senders_stays_within_the_size_limit_and_the_working_space() {
+    let (mut simulation, node, backlog_count) = wipe_behind_pruned_backlog(None);
     let measure_usage = |at_ms| {
         simulation.run_until_ms(at_ms);
         simulation.get_file_system(node).get_used_bytes()
@@ -325,5 +328,5 @@ fn known_issue_m64_catch_up_of_many_senders_exceeds_the_size_limit() {
     let peak_bytes = (30_000..=42_000).step_by(100).map(measure_usage).max().unwrap();
     let delivered_count = simulation.get_engine(node).get_counters().delivered_messages;
     assert!(delivered_count >= backlog_count, "precondition: the backlog is delivered");
-    assert!(peak_bytes <= 2 * (8 << 20), "known issue M64: peak_bytes {peak_bytes}");
+    assert!(peak_bytes <= (8 << 20) + nuhaven_proto::config::WORKING_SPACE_BYTES, "peak_bytes {peak_bytes}");
 }

@@ -4,18 +4,17 @@
 
 use super::Broadcast;
 use super::chain::{Chain, Version};
+use crate::config::WORKING_SPACE_BYTES;
 use crate::frontier::Frontier;
 use crate::types::Slot;
 
-/// Parts of the log's byte limit. Once the fetched messages take the first, only the next messages to deliver are fetched,
+/// Parts of the working space. Once the fetched messages take the first, only the next messages to deliver are fetched,
 /// within the second. Pulls in flight and later, pushed messages each take the second too.
 const FETCHED_DIVISOR: u64 = 4;
 const RESERVE_DIVISOR: u64 = 8;
-/// A smaller limit counts as this, whose reserve holds the initial pull window.
-const MIN_RETENTION_BYTES: u64 = 8 << 20;
 
 pub struct BacklogSize {
-    retention_bytes: u64,
+    working_space_bytes: u64,
     fetched_bytes: u64,
     later_bytes: u64,
     /// Whether a fetched message has been delivered, or a header of pruned history has arrived, since the last measurement.
@@ -24,23 +23,23 @@ pub struct BacklogSize {
 
 impl Default for BacklogSize {
     fn default() -> Self {
-        Self { retention_bytes: u64::MAX, fetched_bytes: 0, later_bytes: 0, has_advanced: false }
+        Self { working_space_bytes: WORKING_SPACE_BYTES, fetched_bytes: 0, later_bytes: 0, has_advanced: false }
     }
 }
 
 impl BacklogSize {
     fn get_reserve_bytes(&self) -> u64 {
-        self.retention_bytes / RESERVE_DIVISOR
+        self.working_space_bytes / RESERVE_DIVISOR
     }
 
     /// Pulls in flight may also take the room that fetched messages leave unused. The reserve counts only once, since the log
-    /// may grow to twice its undelivered messages and two segments, which must fit its byte limit.
+    /// may grow to twice its undelivered messages and two segments, which must fit the working space.
     pub fn get_max_pulled_bytes(&self) -> u64 {
-        self.get_reserve_bytes() + (self.retention_bytes / FETCHED_DIVISOR).saturating_sub(self.fetched_bytes)
+        self.get_reserve_bytes() + (self.working_space_bytes / FETCHED_DIVISOR).saturating_sub(self.fetched_bytes)
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.fetched_bytes >= self.retention_bytes / FETCHED_DIVISOR
+        self.fetched_bytes >= self.working_space_bytes / FETCHED_DIVISOR
     }
 
     /// Returns whether a full backlog may permit further pulls than at the last [`Broadcast::measure_backlog`].
@@ -112,8 +111,8 @@ impl Chain {
 }
 
 impl Broadcast {
-    pub fn set_retention_bytes(&mut self, retention_bytes: u64) {
-        self.backlog_size.retention_bytes = retention_bytes.max(MIN_RETENTION_BYTES);
+    pub fn set_working_space_bytes(&mut self, working_space_bytes: u64) {
+        self.backlog_size.working_space_bytes = working_space_bytes;
     }
 
     pub fn backlog_size(&self) -> &BacklogSize {
@@ -122,7 +121,8 @@ impl Broadcast {
 
     /// Counts the stored messages that are delivered elsewhere, and resumes the chains that have room again.
     pub fn measure_backlog(&mut self) {
-        let mut size = BacklogSize { retention_bytes: self.backlog_size.retention_bytes, ..BacklogSize::default() };
+        let mut size =
+            BacklogSize { working_space_bytes: self.backlog_size.working_space_bytes, ..BacklogSize::default() };
         for chain in self.chains.values().flatten().filter(|chain| chain.ends.delivered > chain.next_index) {
             let fetched_end = chain.pulled_end.max(chain.get_signed_end());
             for version in chain.versions.iter().take_while(|version| version.index < chain.ends.delivered) {

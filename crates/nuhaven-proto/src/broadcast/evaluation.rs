@@ -311,15 +311,19 @@ impl Broadcast {
             self.record_earlier_chain(prev.slot);
         }
         match effect {
-            Effect::Decide(prev) if !self.is_decided(prev) => {
-                let (index, position) = self.find_or_insert_version(prev);
-                self.chains[prev.slot.sender][index].decide_with_ancestors(position);
-            }
+            Effect::Decide(prev) => self.decide_version(prev),
             Effect::Fetch(prev) if self.get_version(prev).is_none() => self.insert_reference(prev),
             Effect::Fetch(prev) => self.raise_ends(prev.slot, Ends { voted: prev.slot.end(), ..Ends::default() }),
             Effect::Require(slot) => self.raise_ends(slot, Ends::from_delivered(slot.end())),
             Effect::Echoed(slot) => self.wake_waiters(slot),
-            Effect::Decide(_) => {}
+        }
+    }
+
+    /// Decides a version that an honest member has delivered, or that precedes a decided one.
+    pub fn decide_version(&mut self, reference: MessageRef) {
+        if !self.frontier.contains(reference.slot) && !self.is_decided(reference) {
+            let (index, position) = self.find_or_insert_version(reference);
+            self.chains[reference.slot.sender][index].decide_with_ancestors(position);
         }
     }
 

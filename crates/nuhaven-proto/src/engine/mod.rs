@@ -241,7 +241,7 @@ impl Engine {
 
     fn apply_limits(&mut self) {
         self.binder.set_member_count(self.limits.member_count);
-        self.broadcast.set_retention_bytes(self.settings.retention_bytes);
+        self.broadcast.set_working_space_bytes(self.settings.working_space_bytes);
         self.broadcast.set_lookahead(self.limits.lookahead_count);
     }
 
@@ -414,7 +414,7 @@ impl Engine {
         let now = self.now.monotonic;
         self.timers.maintained_at = now;
         if self.timers.stall_check.try_fire(now, STALL_CHECK_INTERVAL) {
-            self.check_stalls();
+            self.check_stalls(queues);
         }
         self.broadcast.measure_backlog();
         self.request_holes();

@@ -108,7 +108,7 @@ impl Engine {
     fn record_unusable_response(&mut self, peer: MemberId, slot: Slot) {
         let (now, lacks_roster) = (self.now.monotonic, self.rosters.get(slot.seq.roster_version()).is_none());
         if (self.durability.is_backlogged() || lacks_roster) && !self.payloads.is_banned(now, peer) {
-            self.searches.record_dropped_response(now, peer, slot);
+            self.searches.record_dropped_response(peer, slot);
         }
     }
 
@@ -148,7 +148,7 @@ impl Engine {
                 && self.broadcast.lacks_header(header.reference())
             {
                 self.requester.record_arrival(now, &header, Extent::Header, Some(peer));
-                self.searches.record_arrival(now, peer, slot);
+                self.searches.record_arrival(peer, slot);
                 self.broadcast.insert_header(header, roster, false);
                 self.timers.active_at = now;
             }
@@ -268,7 +268,7 @@ impl Engine {
             self.timers.active_at = now;
         }
         if class == Class::Pull && is_new {
-            self.searches.record_arrival(now, peer, slot);
+            self.searches.record_arrival(peer, slot);
         }
         if admission == Admission::Known && routed.reroute.is_some() && class != Class::Pull {
             let quota = self.get_quota(slot.sender);

@@ -59,7 +59,7 @@ impl Engine {
                     return PullPlan::Cancel;
                 }
                 if self.broadcast.is_below_floor(slot) {
-                    let holders = self.searches.list_holders(now, slot);
+                    let holders = self.searches.list_holders(slot);
                     return if holders.is_empty() {
                         PullPlan::Cancel
                     } else {
@@ -127,7 +127,7 @@ impl Engine {
     }
 
     pub(super) fn handle_refusals(&mut self, peer: MemberId, slots: Vec<Slot>) {
-        self.searches.record_refusal(self.now.monotonic, peer);
+        self.searches.record_refusal(peer);
         for slot in slots {
             self.requester.handle_refusal(self.now.monotonic, peer, slot);
             self.damaged.record_refusal(peer, slot);
@@ -294,7 +294,7 @@ impl Engine {
         (self.get_stall_timeout() - self.limits.stall_timeout) / 2
     }
 
-    pub(super) fn check_stalls(&mut self) {
+    pub(super) fn check_stalls(&mut self, queues: &dyn SendQueues) {
         let now = self.now.monotonic;
         for (last, preceding) in self.queries.list_floors(self.broadcast.samples()) {
             self.broadcast.raise_floor(last);
@@ -305,6 +305,7 @@ impl Engine {
                 self.broadcast.raise_floor(slot);
             }
         }
+        self.queries.list_pruned_tips().into_iter().for_each(|tip| self.broadcast.decide_version(tip));
         self.lookups.take_awaiting_repair().into_iter().for_each(|sender| self.broadcast.mark_sender_changed(sender));
         self.queries.remove_finished(|head| self.broadcast.frontier().contains(head));
         let mut stalls: Vec<_> = self.broadcast.list_stalls(self.get_stall_timeout()).collect();
@@ -338,7 +339,7 @@ impl Engine {
             }
         }
         if self.may_search() {
-            self.search_history();
+            self.search_history(queues);
         }
     }
 
@@ -349,7 +350,7 @@ impl Engine {
     }
 
     /// Asks all members for what the usual peers lack, and records a gap for pruned history that none of them serves.
-    fn search_history(&mut self) {
+    fn search_history(&mut self, queues: &dyn SendQueues) {
         let now = self.now.monotonic;
         let list_members =
             || Vec::from_iter(self.rosters.current().roster().active_ids().filter(|&member| member != self.member_id));
@@ -385,7 +386,8 @@ impl Engine {
         let histories = self.broadcast.list_pruned_histories();
         self.searches.update_searches(now, &histories, list_members, |slot| self.broadcast.frontier().contains(slot));
         self.queue_served_slots(&histories);
-        for (holder, slot) in self.searches.poll_trial_pulls(now) {
+        let is_responding = |member| self.requester.is_receiving(now) && queues.has_partial_response(member);
+        for (holder, slot) in self.searches.poll_trial_pulls(is_responding) {
             pulls.entry(holder).or_default().extend(self.broadcast.find_target(slot));
         }
         self.send_pulls(pulls);
@@ -400,7 +402,7 @@ impl Engine {
 
     fn queue_served_slots(&mut self, histories: &[PrunedHistory]) {
         let now = self.now.monotonic;
-        let served = histories.iter().flat_map(|history| self.searches.list_served_slots(now, history));
+        let served = histories.iter().flat_map(|history| self.searches.list_served_slots(history));
         for (slot, certainty) in
             self.broadcast.sort_missing_slots(served.map(|slot| (slot, Certainty::Committed)).collect())
         {
@@ -418,7 +420,7 @@ impl Engine {
         self.broadcast.measure_backlog();
         self.apply_rules();
         let histories = self.broadcast.list_pruned_histories();
-        self.searches.set_histories(self.now.monotonic, &histories);
+        self.searches.set_histories(&histories);
         self.queue_served_slots(&histories);
     }
 
@@ -427,7 +429,7 @@ impl Engine {
         let (samples, mut has_recorded) = (self.broadcast.samples(), false);
         let report_threshold =
             samples.committee().report_threshold.min(samples.current().thresholds.feedback_threshold);
-        for (chain, last) in self.queries.list_pruned_chains(self.broadcast.samples(), self.member_id) {
+        for chain in self.queries.list_pruned_chains(self.broadcast.samples(), self.member_id) {
             let head = chain.with_index(self.broadcast.frontier().get_next_index(chain));
             let may_report = |member| {
                 self.broadcast
@@ -436,12 +438,10 @@ impl Engine {
                     .is_some_and(|voter| !self.queries.is_undelivered_at(head, voter))
             };
             if !self.broadcast.is_gap_blocked(head)
-                && let Some((end, has_timed_out)) =
-                    self.searches.find_unserved_end(self.now.monotonic, head, report_threshold, may_report)
+                && let Some((end, has_timed_out)) = self.searches.find_unserved_end(head, report_threshold, may_report)
                 && let Some(gap) = self.broadcast.find_gap(head, end, has_timed_out)
             {
-                let last_id = gap.last_id.or(last.filter(|&(index, _)| index == gap.last.index()).map(|(_, id)| id));
-                self.skip_history(Gap { last_id, ..gap });
+                self.skip_history(gap);
                 has_recorded = true;
             }
         }

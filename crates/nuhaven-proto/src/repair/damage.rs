@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 
-use super::search::{GAP_TIMEOUT, MIN_RETRY_INTERVAL};
+use super::search::RETRY_INTERVAL;
 use crate::types::{MemberId, MessageId, MessageRef, Slot};
 use crate::wire::{MAX_PULL_TARGETS, SlotRange, Target};
 
 /// Damage beyond this, not counting the overdue messages, is found again by the next read.
 const MAX_DAMAGED_MESSAGES: usize = 16_384;
+/// A message that no member has served for this long no longer keeps the log from searching for further damage.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Damage {
     id: MessageId,
@@ -94,9 +96,9 @@ impl DamagedMessages {
         slots.map(|(slot, _)| slot.index()..slot.end()).take_while(move |indexes| indexes.start < range.end)
     }
 
-    /// A slot is claimed again after [`GAP_TIMEOUT`], so that the next search has its record read again.
+    /// A slot is claimed again after [`REPAIR_TIMEOUT`], so that the next search has its record read again.
     pub fn expire_corrupt_slots(&mut self, now: Duration) {
-        self.corrupt_slots.retain(|_, pulled_at| now < *pulled_at + GAP_TIMEOUT);
+        self.corrupt_slots.retain(|_, pulled_at| now < *pulled_at + REPAIR_TIMEOUT);
     }
 
     pub fn find_target(&self, slot: Slot) -> Option<Target> {
@@ -109,16 +111,16 @@ impl DamagedMessages {
         }
     }
 
-    /// Returns, once each, the messages that nobody has served for [`GAP_TIMEOUT`]. An outage of this node, in which it
+    /// Returns, once each, the messages that nobody has served for [`REPAIR_TIMEOUT`]. An outage of this node, in which it
     /// makes no calls, does not count.
     pub fn take_overdue(&mut self, now: Duration) -> Vec<MessageRef> {
-        let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(MIN_RETRY_INTERVAL);
+        let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(RETRY_INTERVAL);
         let mut references = Vec::new();
-        for (&slot, damage) in self.messages.iter_mut().filter(|(_, damage)| damage.waited_time < GAP_TIMEOUT) {
+        for (&slot, damage) in self.messages.iter_mut().filter(|(_, damage)| damage.waited_time < REPAIR_TIMEOUT) {
             damage.waited_time += elapsed;
-            references.extend((damage.waited_time >= GAP_TIMEOUT).then_some(MessageRef { slot, id: damage.id }));
+            references.extend((damage.waited_time >= REPAIR_TIMEOUT).then_some(MessageRef { slot, id: damage.id }));
         }
-        self.overdue_count = self.messages.values().filter(|damage| damage.waited_time >= GAP_TIMEOUT).count();
+        self.overdue_count = self.messages.values().filter(|damage| damage.waited_time >= REPAIR_TIMEOUT).count();
         references
     }
 
@@ -163,7 +165,7 @@ mod tests {
         assert!(!damaged.insert(create_reference(MAX_DAMAGED_MESSAGES)));
         let mut now = Duration::ZERO;
         while damaged.take_overdue(now).is_empty() {
-            now += MIN_RETRY_INTERVAL;
+            now += RETRY_INTERVAL;
         }
         assert!(damaged.insert(create_reference(MAX_DAMAGED_MESSAGES)));
     }

@@ -13,7 +13,7 @@ use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
-use crate::types::{MemberId, MessageId, Slot, Votes};
+use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::votes::Claim;
 use crate::wire::{Answer, Floor};
 
@@ -313,6 +313,15 @@ impl Queries {
         floors
     }
 
+    /// Lists the last deliveries of the chains that an honest member has pruned entirely.
+    pub fn list_pruned_tips(&self) -> Vec<MessageRef> {
+        let get_tip = |(chain, chain_queries): (&Slot, &ChainQueries)| {
+            let (index, id) = chain_queries.search.as_ref()?.last_id?;
+            Some(MessageRef { slot: chain.with_index(index), id })
+        };
+        self.queries_by_chain.iter().filter_map(get_tip).collect()
+    }
+
     /// Returns whether `voter` has answered for `head`, and never that it has delivered that slot.
     pub fn is_undelivered_at(&self, head: Slot, voter: Voter) -> bool {
         self.queries_by_chain.get(&head.chain()).is_some_and(|chain_queries| {
@@ -328,12 +337,12 @@ impl Queries {
         self.queries_by_chain.clear();
     }
 
-    /// Lists the chains with a reported floor, each with its last index and id if all of it is pruned.
-    /// A quorum must have answered, or this node could miss that id, or the sender's preceding chain.
-    pub fn list_pruned_chains(&self, samples: &Samples, own_id: MemberId) -> Vec<(Slot, Option<(u32, MessageId)>)> {
+    /// Lists the chains with a reported floor. A quorum must have answered, or this node could miss the id of the chain's
+    /// last delivery, or the sender's preceding chain.
+    pub fn list_pruned_chains(&self, samples: &Samples, own_id: MemberId) -> Vec<Slot> {
         let chains =
             self.queries_by_chain.iter().filter(|(_, chain_queries)| chain_queries.has_quorum(samples, own_id));
-        chains.filter_map(|(&chain, chain_queries)| Some((chain, chain_queries.search.as_ref()?.last_id))).collect()
+        chains.filter(|(_, chain_queries)| chain_queries.search.is_some()).map(|(&chain, _)| chain).collect()
     }
 
     pub fn remove_finished(&mut self, is_delivered: impl Fn(Slot) -> bool) {

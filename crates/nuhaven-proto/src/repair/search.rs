@@ -1,9 +1,8 @@
 //! Finds the holders of history that most members have pruned, and decides which slots may become a gap.
 //!
-//! Every member is asked which slots of a pruned range it holds. A slot may become a gap once each member has answered
-//! that it lacks the slot, or has failed: for [`GAP_TIMEOUT`] it has answered no search, or has served nothing of what
-//! it claims. A holder that serves is waited for, however slow it is. The timeouts run only while this node asks, and
-//! can accept the responses.
+//! Every member is asked which slots of a pruned range it holds. A slot may become a gap once no reachable member has
+//! served it for [`GAP_DEADLINE`]. Each served message extends its holder's deadline. The deadline runs only while this
+//! node asks, and can accept the responses.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,25 +12,31 @@ use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
 
 use crate::broadcast::PrunedHistory;
-use crate::config::Limits;
+use crate::config::{GAP_DEADLINE, Limits};
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_HELD_RUNS, MAX_SEARCH_RANGES, SlotRange, SlotRanges};
 
-pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(60);
-/// An unanswered request is repeated after half of its age, within these bounds.
-pub(super) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// A member that answers no search for this long is unreachable. That leaves a returning node the other half of the
+/// totality limit, and suffices for a handshake and a repeated request over a satellite link.
+const REACHABILITY_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The extension of the deadline per served message. Its inverse is the minimum rate.
+const EXTENSION_PER_MESSAGE: Duration = Duration::from_secs(2);
+/// While the bytes of a response keep arriving, the deadline runs slower by this factor. The largest message then
+/// needs about 1 kB/s, so that many holders can share a slow link.
+const PARTIAL_RESPONSE_FACTOR: u32 = 12;
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Search requests take at most this share of the uplink.
 const UPLINK_SHARE: f64 = 0.25;
 /// The most that a range and a datagram's headers take on the wire.
 const BYTES_PER_RANGE: usize = 16;
 const BYTES_PER_REQUEST: usize = 80;
 /// Per call of [`Searches::poll_trial_pulls`]. Their responses are outside the pull window.
-const MAX_TRIAL_PULLS: usize = 4;
+const MAX_TRIAL_PULLS: usize = 16;
 
-/// The search for one range of a chain.
+/// The search for one range of a chain. Its times are those of [`Searches::clock`].
 #[derive(Default)]
 struct Search {
     end: u32,
@@ -55,10 +60,10 @@ impl Search {
         intersect_runs(&self.missing, run.clone())
     }
 
-    /// Iterates over the members that claim a missing slot.
-    fn iter_claimants(&self) -> impl Iterator<Item = MemberId> {
-        let has_missing = |runs: &[Range<u32>]| runs.iter().any(|run| self.iter_missing(run).next().is_some());
-        self.holdings.iter().filter(move |(_, runs)| has_missing(runs)).map(|(&member, _)| member)
+    /// Iterates over the members that claim a slot of `indexes`, which is `missing` or `deferred`.
+    fn iter_claimants<'a>(&'a self, indexes: &'a [Range<u32>]) -> impl Iterator<Item = MemberId> + 'a {
+        let overlaps = |run: &Range<u32>| intersect_runs(indexes, run.clone()).next().is_some();
+        self.holdings.iter().filter(move |(_, runs)| runs.iter().any(overlaps)).map(|(&member, _)| member)
     }
 
     fn set_history(&mut self, now: Duration, first: Slot, history: &PrunedHistory) {
@@ -106,39 +111,42 @@ struct Request {
     /// The position of the present pass in [`Searches::members`].
     member_index: usize,
     due_at: Duration,
-    /// The end of the first pass.
-    asked_at: Option<Duration>,
-    /// The sum of the retry intervals before the completed passes. It omits the delays of the rate limit.
-    retried_time: Duration,
-    retry_interval: Duration,
+    /// The completed passes, which are at least [`RETRY_INTERVAL`] apart.
+    pass_count: u32,
 }
 
 #[derive(Default)]
 struct Peer {
-    /// The first request since its last answer.
-    silent_since: Option<Duration>,
-    /// The first trial pull since it last served.
-    pulled_since: Option<Duration>,
-    /// Its last response to a pull of pruned history.
-    responded_at: Duration,
-    trial_due_at: Duration,
+    /// The requests since its last answer or response, at most one per [`RETRY_INTERVAL`], and the time of the last.
+    unanswered_count: u32,
+    asked_at: Duration,
+    /// The time for which it has been asked for missing slots, less the extensions.
+    unserved_time: Duration,
+    /// The same for deferred slots, which it is asked for only after that deadline.
+    deferred_unserved_time: Duration,
+    /// Its last trial pull or response, while it claims a slot.
+    tried_at: Option<Duration>,
+    has_refused: bool,
     has_served: bool,
 }
 
 impl Peer {
-    /// A member that has served may be unable to read single records, so it gets the whole timeout for further slots.
-    fn has_failed_to_serve(&self, now: Duration, search: &Search) -> bool {
-        let are_pulls_overdue = self.pulled_since.is_some_and(|since| now >= since + GAP_TIMEOUT);
-        self.is_unreachable(now) || (are_pulls_overdue && (!self.has_served || now >= search.extended_at + GAP_TIMEOUT))
+    /// A member that has served may be unable to read single records, so it gets the deadline for further slots too.
+    fn is_awaited(&self, now: Duration, search: &Search) -> bool {
+        self.unserved_time < GAP_DEADLINE
+            || (self.may_serve_deferred() && self.has_served && now < search.extended_at + GAP_DEADLINE)
     }
 
-    /// Returns whether it has answered neither a search nor a pull for [`GAP_TIMEOUT`], which voids all its claims.
-    fn is_unreachable(&self, now: Duration) -> bool {
-        self.is_silent(now) && now >= self.responded_at + GAP_TIMEOUT
+    fn may_serve_deferred(&self) -> bool {
+        self.deferred_unserved_time < GAP_DEADLINE
     }
 
-    fn is_silent(&self, now: Duration) -> bool {
-        self.silent_since.is_some_and(|since| now >= since + GAP_TIMEOUT)
+    fn is_unreachable(&self) -> bool {
+        RETRY_INTERVAL * self.unanswered_count > REACHABILITY_TIMEOUT
+    }
+
+    fn is_trial_due(&self, now: Duration) -> bool {
+        self.has_refused || self.tried_at.is_none_or(|tried_at| now >= tried_at + TRIAL_INTERVAL)
     }
 }
 
@@ -156,30 +164,14 @@ pub struct Searches {
     bucket: Bucket,
     update_count: usize,
     updated_at: Duration,
+    /// Omits the time in which this node has made no update, whatever kept it from doing so.
+    clock: Duration,
 }
 
 impl Searches {
     /// `nonce` must differ at every start.
     pub fn new(nonce: u32) -> Self {
         Self { last_nonce: nonce, ..Self::default() }
-    }
-
-    /// Excludes from every timeout the time in which this node has repeated no request, whatever kept it from updating.
-    fn exclude_outage(&mut self, now: Duration) {
-        let outage_time = (now - std::mem::replace(&mut self.updated_at, now)).saturating_sub(MIN_RETRY_INTERVAL);
-        if outage_time.is_zero() {
-            return;
-        }
-        let peer_times = self
-            .peers
-            .values_mut()
-            .flat_map(|peer| [peer.silent_since.as_mut(), peer.pulled_since.as_mut(), Some(&mut peer.responded_at)]);
-        let request_times = self.requests.values_mut().map(|request| request.asked_at.as_mut());
-        let search_times = (self.searches.values_mut())
-            .flat_map(|search| [&mut search.progressed_at, &mut search.extended_at, &mut search.head_since]);
-        // A response can arrive during an outage.
-        let times = peer_times.chain(request_times).flatten().chain(search_times);
-        times.for_each(|time| *time = now.min(*time + outage_time));
     }
 
     fn reset(&mut self) {
@@ -207,44 +199,53 @@ impl Searches {
             self.reset();
         }
         (self.members, self.update_count) = (members, self.update_count + 1);
-        self.exclude_outage(now);
+        self.clock += (now - std::mem::replace(&mut self.updated_at, now)).min(RETRY_INTERVAL);
         self.searches.retain(|first, search| !is_delivered(first.with_index(search.end - 1)));
         self.requests.retain(|&nonce, request| {
             request.first_slots.retain(|first| self.searches.contains_key(first));
             !request.first_slots.is_empty() || nonce == self.last_nonce
         });
         // Ranges accumulate during a first pass, so that a large federation gets few and full requests.
-        let may_start = self.requests.values().all(|request| request.asked_at.is_some());
-        let ranges: Vec<_> = histories.iter().filter_map(|history| self.update_chain(now, history)).collect();
+        let may_start = self.requests.values().all(|request| request.pass_count > 0);
+        let may_extend = !self.searches.values().any(|search| self.is_stalled_on_claim(search));
+        let ranges: Vec<_> = histories.iter().filter_map(|history| self.update_chain(history, may_extend)).collect();
         for ranges in ranges.chunks(MAX_SEARCH_RANGES).filter(|_| may_start) {
             self.last_nonce = self.last_nonce.wrapping_add(1);
             let first_slots = ranges.iter().map(|range| range.first).collect();
             self.requests.insert(self.last_nonce, Request { first_slots, ..Request::default() });
             for &SlotRange { first, end } in ranges {
-                let nonce = self.last_nonce;
-                self.searches.insert(first, Search { end, nonce, progressed_at: now, ..Search::default() });
+                let (nonce, progressed_at) = (self.last_nonce, self.clock);
+                self.searches.insert(first, Search { end, nonce, progressed_at, ..Search::default() });
             }
         }
-        self.set_histories(now, histories);
+        self.set_histories(histories);
+    }
+
+    /// While that holds, no search is extended to a higher floor. Under load, a holder could otherwise extend its
+    /// deadline for an unreadable record forever, by serving what the others have pruned since.
+    fn is_stalled_on_claim(&self, search: &Search) -> bool {
+        self.clock >= search.progressed_at + EXTENSION_PER_MESSAGE
+            && search.iter_claimants(&search.missing).any(|member| self.is_source(member, search))
     }
 
     /// Updates the missing slots of the existing searches.
-    pub fn set_histories(&mut self, now: Duration, histories: &[PrunedHistory]) {
+    pub fn set_histories(&mut self, histories: &[PrunedHistory]) {
         for history in histories {
             let head = history.range.first;
             for (&first, search) in self.searches.range_mut(head.chain()..=head.with_index(u32::MAX)) {
-                search.set_history(now, first, history);
+                search.set_history(self.clock, first, history);
             }
         }
     }
 
     /// Records the backlog of one chain, and returns the range that needs a new search.
-    fn update_chain(&mut self, now: Duration, history: &PrunedHistory) -> Option<SlotRange> {
+    fn update_chain(&mut self, history: &PrunedHistory, may_extend: bool) -> Option<SlotRange> {
         let SlotRange { first: head, end: floor } = history.range;
         self.backlog_tips.insert(head.chain(), history.backlog_tip);
         let (mut start, mut is_fetching) = (head.index(), false);
         for (_, search) in self.searches.range(head.chain()..=head.with_index(u32::MAX)) {
-            is_fetching |= now < search.progressed_at + MAX_RETRY_INTERVAL && search.iter_claimants().next().is_some();
+            let is_progressing = self.clock < search.progressed_at + EXTENSION_PER_MESSAGE;
+            is_fetching |= !may_extend || (is_progressing && search.iter_claimants(&search.missing).next().is_some());
             start = search.end;
         }
         (start < floor && !is_fetching).then(|| SlotRange { first: head.with_index(start), end: floor })
@@ -261,7 +262,7 @@ impl Searches {
             let searches: Vec<_> = request.first_slots.iter().map(|&first| (first, &self.searches[&first])).collect();
             while let Some(&member) = self.members.get(request.member_index) {
                 let peer = &mut self.peers[member];
-                let is_serving = peer.has_served && peer.pulled_since.is_none() && now < peer.trial_due_at;
+                let is_serving = peer.has_served && peer.unserved_time.is_zero() && !peer.has_refused;
                 if !request.answered.contains(member.index())
                     || (!is_serving && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
                 {
@@ -269,13 +270,18 @@ impl Searches {
                     if !self.bucket.try_take(now, rate, (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64) {
                         return packets;
                     }
-                    peer.silent_since.get_or_insert(now);
+                    if peer.unanswered_count == 0 || now >= peer.asked_at + RETRY_INTERVAL {
+                        (peer.unanswered_count, peer.asked_at) = (peer.unanswered_count + 1, now);
+                    }
                     packets.push((member, SlotRanges { nonce, ranges }));
                 }
                 request.member_index += 1;
             }
-            (request.member_index, request.due_at) = (0, get_retry_time(now, *request.asked_at.get_or_insert(now)));
-            request.retried_time += std::mem::replace(&mut request.retry_interval, request.due_at - now);
+            request.pass_count += 1;
+            // After the deadline, the repetitions only keep track of the members.
+            let is_overdue = RETRY_INTERVAL * request.pass_count > GAP_DEADLINE;
+            (request.member_index, request.due_at) =
+                (0, now + if is_overdue { REACHABILITY_TIMEOUT } else { RETRY_INTERVAL });
         }
         packets
     }
@@ -283,7 +289,7 @@ impl Searches {
     pub fn handle_holdings(&mut self, member: MemberId, SlotRanges { nonce, ranges }: &SlotRanges) {
         let Some(request) = self.requests.get_mut(nonce) else { return };
         request.answered.grow_and_insert(member.index());
-        self.peers[member].silent_since = None;
+        self.peers[member].unanswered_count = 0;
         for first in &request.first_slots {
             let search = self.searches.get_mut(first).expect("a search leaves its request when it ends");
             let slots = *first..=first.with_index(search.end - 1);
@@ -301,80 +307,93 @@ impl Searches {
     }
 
     /// Records that `member` has served a new message.
-    pub fn record_arrival(&mut self, now: Duration, member: MemberId, slot: Slot) {
-        if let Some(search) = self.restart_pull_timeout(now, member, slot) {
-            search.progressed_at = now;
-            self.peers[member].has_served = true;
+    pub fn record_arrival(&mut self, member: MemberId, slot: Slot) {
+        let Some(search) = find_search(&mut self.searches, slot) else { return };
+        let peer = &mut self.peers[member];
+        (peer.has_served, peer.unanswered_count, peer.deferred_unserved_time) = (true, 0, Duration::ZERO);
+        if intersect_runs(&search.deferred, slot.index()..slot.end()).next().is_none() {
+            peer.unserved_time = peer.unserved_time.min(GAP_DEADLINE).saturating_sub(EXTENSION_PER_MESSAGE);
+            (peer.tried_at, search.progressed_at) = (Some(self.clock), self.clock);
         }
     }
 
     /// Records a response of `member` that this node could not verify or store for a reason of its own.
-    pub fn record_dropped_response(&mut self, now: Duration, member: MemberId, slot: Slot) {
-        self.restart_pull_timeout(now, member, slot);
+    pub fn record_dropped_response(&mut self, member: MemberId, slot: Slot) {
+        if find_search(&mut self.searches, slot).is_some() {
+            let peer = &mut self.peers[member];
+            *peer = Peer { tried_at: Some(self.clock), has_served: peer.has_served, ..Peer::default() };
+        }
     }
 
     /// Records that `member` has refused a pull. It may have pruned more since its answer, so it is asked again, and its
-    /// other claims are tried without the backoff for silence.
-    pub fn record_refusal(&mut self, now: Duration, member: MemberId) {
+    /// other claims are tried at once.
+    pub fn record_refusal(&mut self, member: MemberId) {
         if !self.is_idle() {
-            self.peers[member].trial_due_at = now;
+            self.peers[member].has_refused = true;
         }
-    }
-
-    /// Restarts the timeout of `member` if a search covers `slot`, and returns that search.
-    fn restart_pull_timeout(&mut self, now: Duration, member: MemberId, slot: Slot) -> Option<&mut Search> {
-        let (_, search) = self.searches.range_mut(slot.chain()..=slot).next_back()?;
-        (slot.index() < search.end).then(|| {
-            let peer = &mut self.peers[member];
-            (peer.pulled_since, peer.responded_at, peer.trial_due_at) = (None, now, now + MAX_RETRY_INTERVAL);
-            search
-        })
     }
 
     /// Returns single pulls for the holders in searches without progress. They bypass the queue of other pulls, so that a
-    /// holder's timeout runs only while it is really asked, and false claims take no room in the pull window.
-    pub fn poll_trial_pulls(&mut self, now: Duration) -> Vec<(MemberId, Slot)> {
-        let mut claims = BTreeMap::new();
+    /// holder's deadline runs only while it is really asked, and false claims take no room in the pull window.
+    /// `is_responding` returns whether part of a member's response has arrived, and more bytes keep arriving.
+    pub fn poll_trial_pulls(&mut self, is_responding: impl Fn(MemberId) -> bool) -> Vec<(MemberId, Slot)> {
+        let (now, mut claims) = (self.clock, BTreeMap::<_, [Vec<_>; 2]>::new());
         for (&first, search) in &self.searches {
-            let has_source = search.iter_claimants().any(|member| self.peers[member].has_served);
-            if has_source && now < search.progressed_at + MIN_RETRY_INTERVAL {
-                continue;
+            let has_source = search.iter_claimants(&search.missing).any(|member| self.peers[member].has_served);
+            let is_stalled = !has_source || now >= search.progressed_at + RETRY_INTERVAL;
+            for (kind, indexes) in [&search.missing, &search.deferred].into_iter().enumerate() {
+                for member in search.iter_claimants(indexes) {
+                    let searches = &mut claims.entry(member).or_default()[kind];
+                    searches.extend(is_stalled.then_some((first, &search.holdings[&member], indexes)));
+                }
             }
-            search
-                .iter_claimants()
-                .for_each(|member| claims.entry(member).or_insert_with(Vec::new).push((first, search)));
         }
         for member in self.members.iter().filter(|member| !claims.contains_key(member)) {
-            self.peers[*member].pulled_since = None;
+            let peer = &mut self.peers[*member];
+            (peer.unserved_time, peer.deferred_unserved_time, peer.tried_at) = Default::default();
         }
-        let mut due: Vec<_> =
-            claims.into_iter().filter(|(member, _)| now >= self.peers[*member].trial_due_at).collect();
-        due.sort_by_key(|(member, _)| self.peers[*member].trial_due_at);
-        let start_trial = |(turn, (member, searches)): (usize, (MemberId, Vec<_>))| {
-            let (first, search): (Slot, &Search) = searches[turn % searches.len()];
-            let peer = &mut self.peers[member];
-            let parts = Vec::from_iter(search.holdings[&member].iter().flat_map(|run| search.iter_missing(run)));
-            // The last part is the least likely to be pruned since the answer.
-            let offset = peer.pulled_since.map_or(0, |_| turn / searches.len() % parts.len());
-            let part = &parts[parts.len() - 1 - offset];
-            peer.trial_due_at = get_retry_time(now, *peer.pulled_since.get_or_insert(now));
-            (member, first.with_index(part.end - 1 - turn as u32 % (part.end - part.start)))
-        };
-        // The part and the slot vary, since an honest holder may be unable to read some.
+        let mut due = Vec::from_iter(claims.into_iter().filter(|(member, [missing, deferred])| {
+            let peer = &self.peers[*member];
+            peer.is_trial_due(now)
+                && (!missing.is_empty() || (!deferred.is_empty() && peer.unserved_time >= GAP_DEADLINE))
+        }));
+        due.sort_by_key(|(member, _)| self.peers[*member].tried_at);
+        // The search, the part and the slot vary, since an honest holder may be unable to read some.
         let turns = (crate::topology::mix(self.update_count as u64) as u32 as usize..).take(MAX_TRIAL_PULLS);
-        turns.zip(due).map(start_trial).collect()
+        let mut pulls = Vec::new();
+        for (turn, (member, [missing, mut deferred])) in turns.zip(due) {
+            let (peer, is_responding) = (&mut self.peers[member], is_responding(member));
+            let tried_at = peer.tried_at.replace(now);
+            let elapsed = tried_at.map_or(Duration::ZERO, |tried_at| (now - tried_at).min(2 * TRIAL_INTERVAL));
+            let elapsed = if is_responding { elapsed / PARTIAL_RESPONSE_FACTOR } else { elapsed };
+            if peer.unserved_time >= GAP_DEADLINE && !deferred.is_empty() {
+                peer.deferred_unserved_time += elapsed;
+            }
+            (peer.unserved_time, peer.has_refused) = (peer.unserved_time + elapsed, false);
+            deferred.retain(|_| peer.unserved_time >= GAP_DEADLINE);
+            for searches in [missing, deferred].iter().filter(|searches| !searches.is_empty() && !is_responding) {
+                let (first, runs, indexes) = searches[turn % searches.len()];
+                let parts = Vec::from_iter(runs.iter().flat_map(|run| intersect_runs(indexes, run.clone())));
+                // The last part is the least likely to be pruned since the answer.
+                let offset = tried_at.map_or(0, |_| turn / searches.len() % parts.len());
+                let part = &parts[parts.len() - 1 - offset];
+                pulls.push((member, first.with_index(part.end - 1 - turn as u32 % (part.end - part.start))));
+            }
+        }
+        pulls
     }
 
-    fn is_source(&self, now: Duration, member: MemberId, search: &Search) -> bool {
-        self.peers[member].has_served && !self.peers[member].has_failed_to_serve(now, search)
+    fn is_source(&self, member: MemberId, search: &Search) -> bool {
+        self.peers[member].has_served && self.peers[member].is_awaited(self.clock, search)
     }
 
     /// Lists the first missing slots of each run of one holder that has served. The holders take turns, so that a false
     /// claim cannot hide a true one.
-    pub fn list_served_slots(&self, now: Duration, history: &PrunedHistory) -> Vec<Slot> {
+    pub fn list_served_slots(&self, history: &PrunedHistory) -> Vec<Slot> {
         let (head, mut slots) = (history.range.first, Vec::new());
         for (_, search) in self.searches.range(head.chain()..=head.with_index(u32::MAX)) {
-            let sources = Vec::from_iter(search.iter_claimants().filter(|&member| self.is_source(now, member, search)));
+            let sources =
+                Vec::from_iter(search.iter_claimants(&search.missing).filter(|&member| self.is_source(member, search)));
             let Some(source) = sources.get(self.update_count % sources.len().max(1)) else { continue };
             let runs = &search.holdings[source];
             let indexes = runs.iter().flat_map(|run| search.iter_missing(run).flatten().take(history.lookahead_count));
@@ -384,40 +403,37 @@ impl Searches {
     }
 
     /// Lists the members that claim `slot` and have served pruned history.
-    pub fn list_holders(&self, now: Duration, slot: Slot) -> Vec<MemberId> {
+    pub fn list_holders(&self, slot: Slot) -> Vec<MemberId> {
         let Some((_, search)) = self.searches.range(slot.chain()..=slot).next_back() else { return Vec::new() };
         let holders = search.holdings.iter().filter(|(_, runs)| runs.iter().any(|run| run.contains(&slot.index())));
-        holders.map(|(&member, _)| member).filter(|&member| self.is_source(now, member, search)).collect()
+        holders.map(|(&member, _)| member).filter(|&member| self.is_source(member, search)).collect()
     }
 
-    /// Returns whether every member has been asked, and has answered or has been silent for [`GAP_TIMEOUT`]: to all
-    /// requests, or to the repetitions of this one.
-    fn is_complete(&self, now: Duration, request: &Request) -> bool {
-        let Some(asked_at) = request.asked_at else { return false };
-        let is_silent = |member: MemberId| self.peers[member].is_silent(now) && now >= asked_at + MIN_RETRY_INTERVAL;
-        request.retried_time >= GAP_TIMEOUT
-            || self.members.iter().all(|&member| request.answered.contains(member.index()) || is_silent(member))
+    /// Returns whether every member has answered `request` or is unreachable, or the deadline has passed.
+    fn is_complete(&self, request: &Request) -> bool {
+        let is_unreachable = |member: MemberId| self.peers[member].is_unreachable() && request.pass_count > 1;
+        RETRY_INTERVAL * request.pass_count > GAP_DEADLINE
+            || self.members.iter().all(|&member| request.answered.contains(member.index()) || is_unreachable(member))
     }
 
     /// Returns the end of the slots from `head` for which no member is awaited, and whether none of their messages has
-    /// arrived for [`GAP_TIMEOUT`]. `None` if a member is awaited for `head`. A fetched message can still be decided
+    /// arrived for [`GAP_DEADLINE`]. `None` if a member is awaited for `head`. A fetched message can still be decided
     /// if `report_threshold` of its holders satisfy `may_report`.
     pub fn find_unserved_end(
         &self,
-        now: Duration,
         head: Slot,
         report_threshold: u16,
         may_report: impl Fn(MemberId) -> bool,
     ) -> Option<(u32, bool)> {
-        let (mut end, mut has_timed_out) = (head.index(), true);
+        let (now, mut end, mut has_timed_out) = (self.clock, head.index(), true);
         let searches = self.searches.range(head.chain()..=head.with_index(u32::MAX)).map(|(_, search)| search);
         for search in searches.filter(|search| search.end > head.index()) {
-            if !self.is_complete(now, &self.requests[&search.nonce]) {
+            if !self.is_complete(&self.requests[&search.nonce]) {
                 break;
             }
             // The holders of a message that this node has fetched are awaited too, if their reports can decide it.
-            let is_stalled = now >= search.progressed_at + GAP_TIMEOUT;
-            let are_reports_overdue = is_stalled && now >= search.head_since + GAP_TIMEOUT;
+            let is_stalled = now >= search.progressed_at + GAP_DEADLINE;
+            let are_reports_overdue = is_stalled && now >= search.head_since + GAP_DEADLINE;
             let may_be_decided = |fetched: &Range<u32>| {
                 let is_at_head = fetched.start == head.index() && search.head_index == head.index();
                 let holders = search
@@ -425,18 +441,17 @@ impl Searches {
                     .iter()
                     .filter(|(_, runs)| runs.iter().any(|run| run.start < fetched.end && fetched.start < run.end));
                 let reporters =
-                    holders.filter(|(member, _)| may_report(**member) && !self.peers[**member].is_silent(now));
+                    holders.filter(|(member, _)| may_report(**member) && !self.peers[**member].is_unreachable());
                 !(is_at_head && are_reports_overdue) && reporters.count() >= report_threshold.into()
             };
             let served_starts = (search.holdings.iter())
-                .filter(|(member, _)| !self.peers[**member].has_failed_to_serve(now, search))
+                .filter(|(member, _)| self.peers[**member].is_awaited(now, search))
                 .filter_map(|(_, runs)| {
                     runs.iter().find(|run| run.end > head.index() && search.iter_missing(run).next().is_some())
                 })
                 .map(|run| run.start);
-            // No member has been asked for a deferred message.
             let deferred = (search.holdings.iter())
-                .filter(|(member, _)| !self.peers[**member].is_unreachable(now))
+                .filter(|(member, _)| self.peers[**member].may_serve_deferred())
                 .flat_map(|(_, runs)| runs)
                 .filter_map(|run| intersect_runs(&search.deferred, run.start.max(end)..run.end).next());
             let unasked_starts = deferred.chain(search.iter_fetched(end).find(may_be_decided)).map(|run| run.start);
@@ -459,167 +474,10 @@ fn intersect_runs(runs: &[Range<u32>], bounds: Range<u32>) -> impl Iterator<Item
         .take_while(|part| !part.is_empty())
 }
 
-fn get_retry_time(now: Duration, first_sent_at: Duration) -> Duration {
-    now + ((now - first_sent_at) / 2).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL)
+fn find_search(searches: &mut BTreeMap<Slot, Search>, slot: Slot) -> Option<&mut Search> {
+    let (_, search) = searches.range_mut(slot.chain()..=slot).next_back()?;
+    (slot.index() < search.end).then_some(search)
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_support::{create_limits, create_slot};
-
-    const STEP: Duration = Duration::from_millis(100);
-
-    fn create_history(sender: u16, floor: u32) -> PrunedHistory {
-        let (first, missing) = (create_slot(sender, 1, 0), Vec::from_iter(std::iter::once(0..floor)));
-        let backlog_tip = first.with_index(floor);
-        PrunedHistory {
-            range: SlotRange { first, end: floor },
-            missing,
-            deferred: Vec::new(),
-            backlog_tip,
-            lookahead_count: 4,
-        }
-    }
-
-    /// Runs one step, in which each member answers with the part of a range from `get_first_held` on.
-    fn run_step(
-        searches: &mut Searches,
-        now: Duration,
-        histories: &[PrunedHistory],
-        member_count: u16,
-        get_first_held: impl Fn(MemberId) -> Option<u32>,
-    ) {
-        searches.update_searches(now, histories, || (1..member_count).map(MemberId).collect(), |_| false);
-        for (member, SlotRanges { nonce, ranges }) in searches.poll_requests(now, &create_limits(4)) {
-            let cut_range =
-                |range: SlotRange| Some(SlotRange { first: range.first.with_index(get_first_held(member)?), ..range });
-            searches.handle_holdings(
-                member,
-                &SlotRanges { nonce, ranges: ranges.into_iter().filter_map(cut_range).collect() },
-            );
-        }
-    }
-
-    #[test]
-    fn last_of_3000_members_is_asked_for_each_of_3000_chains() {
-        let (mut searches, holder) = (Searches::default(), MemberId(2999));
-        let histories = Vec::from_iter((0..3000).map(|sender| create_history(sender, 2)));
-        for now in (0..300).map(|step| STEP * step) {
-            run_step(&mut searches, now, &histories, 3000, |member| (member == holder).then_some(0));
-            let mut heads = histories.iter().step_by(MAX_SEARCH_RANGES).map(|history| history.range.first);
-            assert!(heads.all(|head| searches.find_unserved_end(now, head, 1, |_| true).is_none()), "now {now:?}");
-        }
-        assert_eq!(searches.searches.values().filter(|search| search.holdings.contains_key(&holder)).count(), 3000);
-    }
-
-    #[test]
-    fn time_without_updates_counts_toward_no_timeout() {
-        let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
-        let head = histories[0].range.first;
-        for now in [Duration::ZERO, STEP, 2 * GAP_TIMEOUT] {
-            run_step(&mut searches, now, &histories, 2, |_| Some(0));
-            searches.poll_trial_pulls(now);
-            assert_eq!(searches.find_unserved_end(now, head, 1, |_| true), None, "now {now:?}");
-        }
-    }
-
-    #[test]
-    fn arrival_during_an_outage_does_not_suspend_later_trial_pulls() {
-        let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
-        run_step(&mut searches, Duration::ZERO, &histories, 2, |_| Some(0));
-        searches.record_arrival(GAP_TIMEOUT, MemberId(1), histories[0].range.first);
-        run_step(&mut searches, GAP_TIMEOUT, &histories, 2, |_| Some(0));
-        assert_eq!(searches.poll_trial_pulls(GAP_TIMEOUT + MAX_RETRY_INTERVAL).len(), 1);
-    }
-
-    #[test]
-    fn lost_request_is_repeated_before_its_timeout_however_long_the_rate_limit_delays_it() {
-        let (mut searches, holder) = (Searches::default(), MemberId(1));
-        let mut limits = create_limits(4);
-        limits.uplink_rate = 125_000.0;
-        let histories = Vec::from_iter((0..3000).map(|sender| create_history(sender, 2)));
-        let (head, mut is_lost) = (histories[0].range.first, true);
-        for now in (0..1000).map(|step| MIN_RETRY_INTERVAL * step) {
-            searches.update_searches(now, &histories, || (1..100).map(MemberId).collect(), |_| false);
-            for (member, mut request) in searches.poll_requests(now, &limits) {
-                request.ranges.retain(|_| member == holder);
-                if member != holder || !std::mem::take(&mut is_lost) {
-                    searches.handle_holdings(member, &request);
-                }
-            }
-            assert_eq!(searches.find_unserved_end(now, head, 1, |_| true), None, "now {now:?}");
-        }
-        assert!(searches.searches[&head].holdings.contains_key(&holder));
-    }
-
-    #[test]
-    fn fetched_run_is_awaited_only_while_enough_of_its_own_holders_may_report_it() {
-        let mut searches = Searches::default();
-        let histories = [PrunedHistory { missing: Vec::from_iter(std::iter::once(10..50)), ..create_history(1, 100) }];
-        run_step(&mut searches, Duration::ZERO, &histories, 7, |member| Some(if member.0 <= 2 { 0 } else { 50 }));
-        for member in [1, 2].map(MemberId) {
-            searches.searches.values_mut().for_each(|search| search.holdings.get_mut(&member).unwrap()[0].end = 10);
-        }
-        let head = histories[0].range.first;
-        assert_eq!(searches.find_unserved_end(STEP, head, 2, |_| true), None);
-        assert_eq!(searches.find_unserved_end(STEP, head, 3, |_| true), Some((50, false)));
-        assert_eq!(searches.find_unserved_end(STEP, head, 2, |member| member.0 != 1), Some((50, false)));
-    }
-
-    #[test]
-    fn false_claim_delays_the_gap_by_one_timeout_and_hides_no_holder() {
-        let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
-        let (head, honest) = (histories[0].range.first, MemberId(2));
-        for now in (0..2000).map(|step| STEP * step) {
-            run_step(&mut searches, now, &histories, 3, |member| Some(if member == honest { 50 } else { 0 }));
-            let trial_pulls = searches.poll_trial_pulls(now);
-            if now.is_zero() {
-                let &(_, slot) = trial_pulls.iter().find(|(member, _)| *member == honest).unwrap();
-                searches.record_arrival(now, honest, slot);
-            }
-            // The honest holder is busy with another chain.
-            searches.peers[honest].pulled_since = None;
-            assert_eq!(searches.list_served_slots(now, &histories[0])[0].index(), 50);
-            assert_eq!(
-                searches.find_unserved_end(now, head, 1, |_| true),
-                (now >= MIN_RETRY_INTERVAL + GAP_TIMEOUT).then_some((50, true)),
-                "now {now:?}"
-            );
-        }
-    }
-
-    #[test]
-    fn holder_that_refuses_one_claim_is_asked_for_another_without_a_backoff() {
-        let (mut searches, histories) = (Searches::default(), [create_history(1, 100), create_history(2, 100)]);
-        for now in (0..=600).map(|step| STEP * step) {
-            run_step(&mut searches, now, &histories, 2, |_| Some(0));
-            assert_eq!(searches.poll_trial_pulls(now).len(), 1, "now {now:?}");
-            searches.record_refusal(now, MemberId(1));
-            let is_awaited = searches.find_unserved_end(now, histories[0].range.first, 1, |_| true).is_none();
-            assert_eq!(is_awaited, now < GAP_TIMEOUT, "now {now:?}");
-        }
-    }
-
-    #[test]
-    fn source_that_claims_no_missing_slot_does_not_delay_the_trial_of_another_holder() {
-        let (mut searches, source, holder) = (Searches::default(), MemberId(1), MemberId(2));
-        let histories = [PrunedHistory { missing: Vec::from_iter(std::iter::once(0..1)), ..create_history(1, 100) }];
-        run_step(&mut searches, Duration::ZERO, &histories, 3, |member| Some(u32::from(member == source)));
-        searches.peers[source].has_served = true;
-        assert_eq!(searches.poll_trial_pulls(STEP), [(holder, histories[0].range.first)]);
-    }
-
-    #[test]
-    fn runs_beyond_the_stored_count_stay_claimed() {
-        let (mut searches, holder) = (Searches::default(), MemberId(1));
-        let histories = [create_history(1, 1000)];
-        run_step(&mut searches, Duration::ZERO, &histories, 2, |_| None);
-        let head = histories[0].range.first;
-        let ranges = (0..500).map(|index| SlotRange { first: head.with_index(2 * index), end: 2 * index + 1 });
-        searches.handle_holdings(holder, &SlotRanges { nonce: searches.last_nonce, ranges: ranges.collect() });
-        let runs = &searches.searches[&head].holdings[&holder];
-        assert!(runs.len() <= MAX_SEARCH_RANGES);
-        assert!((0..500).all(|index| runs.iter().any(|run| run.contains(&(2 * index)))));
-    }
-}
+mod tests;
