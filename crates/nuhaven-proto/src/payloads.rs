@@ -17,6 +17,8 @@ pub struct Arrival {
     pub peer: MemberId,
     pub class: Class,
     pub signing_key: [u8; 32],
+    /// The key that signs the original, which a carrier may have under an older roster version.
+    pub origin_key: [u8; 32],
     pub routed: RoutedMessage,
 }
 
@@ -105,7 +107,7 @@ impl Payloads {
         arrivals.into_iter().zip(results)
     }
 
-    /// Returns each arrival, in order, and whether its signature and payload are valid.
+    /// Returns each arrival, in order, and whether its signatures and payload are valid.
     pub fn verify_batch(&mut self, now: Duration) -> impl Iterator<Item = (Arrival, bool)> + use<> {
         let arrivals = std::mem::replace(&mut self.arrivals, Vec::with_capacity(64));
         let get_message = |index: usize| &arrivals[index].routed.message;
@@ -114,11 +116,18 @@ impl Payloads {
         let mut copies: Vec<_> =
             indexes.chunk_by(|&first, &second| get_message(first).bytes() == get_message(second).bytes()).collect();
         copies.retain(|copies| self.verifier.verify_payload(get_message(copies[0])));
-        let items: Vec<_> =
-            copies.iter().map(|copies| (arrivals[copies[0]].signing_key, get_message(copies[0]).header())).collect();
+        let distinct = || copies.iter().map(|copies| (&arrivals[copies[0]], get_message(copies[0]).header()));
+        let carriers = distinct().filter(|(_, header)| header.is_carrier());
+        let originals = Vec::from_iter(carriers.map(|(arrival, header)| (arrival.origin_key, header.to_original())));
+        let items = distinct().map(|(arrival, header)| (arrival.signing_key, header));
+        let items = Vec::from_iter(items.chain(originals.iter().map(|(key, header)| (*key, header))));
+        let mut validities = self.verifier.verify_signatures(&items);
+        let mut origin_validities = validities.split_off(copies.len()).into_iter();
         let mut results = vec![false; arrivals.len()];
-        for (copies, is_valid) in copies.iter().zip(self.verifier.verify_signatures(&items)) {
-            copies.iter().for_each(|&index| results[index] = is_valid);
+        for (copies, is_valid) in copies.iter().zip(validities) {
+            let is_origin_valid =
+                !get_message(copies[0]).header().is_carrier() || origin_validities.next() == Some(true);
+            copies.iter().for_each(|&index| results[index] = is_valid && is_origin_valid);
         }
         for (arrival, _) in arrivals.iter().zip(&results).filter(|(_, is_valid)| !**is_valid) {
             self.banned_until[arrival.peer] = now + FORGERY_BAN;

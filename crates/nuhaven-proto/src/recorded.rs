@@ -28,6 +28,16 @@ pub enum FirstPrior {
     Update(Seq),
 }
 
+impl FirstPrior {
+    pub fn from_header(header: &Header) -> Self {
+        match header.prior() {
+            _ if header.origin_slot().index() > 0 => Self::Unknown,
+            None => Self::Absent,
+            Some(prior) => Self::Update(prior.slot.seq),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Sender {
     /// In ascending order.
@@ -53,12 +63,7 @@ impl RecordedUpdates {
     /// Applies a delivery of an original or a carrier.
     pub fn record_delivery(&mut self, header: &Header) {
         let origin = header.origin();
-        let first_prior = match header.prior() {
-            _ if origin.slot.index() > 0 => FirstPrior::Unknown,
-            None => FirstPrior::Absent,
-            Some(prior) => FirstPrior::Update(prior.slot.seq),
-        };
-        self.raise_end(origin.slot, Some(origin.id), first_prior);
+        self.raise_end(origin.slot, Some(origin.id), FirstPrior::from_header(header));
     }
 
     /// Applies a gap over slots.
@@ -82,7 +87,8 @@ impl RecordedUpdates {
         sender.echo_floor = sender.echo_floor.max(Some(slot.seq));
     }
 
-    fn raise_end(&mut self, last: Slot, last_id: Option<MessageId>, first_prior: FirstPrior) {
+    /// Applies a record or a gap that ends at `last`. Only the first call for a chain sets its `first_prior`.
+    pub fn raise_end(&mut self, last: Slot, last_id: Option<MessageId>, first_prior: FirstPrior) {
         let chains = &mut self.senders.entry(last.sender).or_default().chains;
         match search_chains(chains, last) {
             Ok(index) if chains[index].last < last => chains[index] = UpdateChain { last, last_id, ..chains[index] },

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use crate::broadcast::{Broadcast, Permission};
+use crate::broadcast::{Broadcast, Delivery, Permission};
 use crate::config::{Limits, Settings};
 use crate::history::History;
 use crate::keys::NodeKey;
 use crate::message::{Content, Draft, Header};
-use crate::roster::{Budget, Member, Quota, Roster, SignedRoster};
+use crate::roster::{Budget, Member, Quota, Roster, RosterHistory, SignedRoster};
 use crate::sample::{Samples, Voter};
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
@@ -21,11 +21,15 @@ pub fn create_slot(sender: u16, incarnation: u32, index: u32) -> Slot {
 }
 
 pub fn create_roster(member_count: u16) -> Arc<Roster> {
+    create_signed_roster(member_count).roster().clone()
+}
+
+pub fn create_signed_roster(member_count: u16) -> SignedRoster {
     let members = (0..member_count).map(|index| {
         let addresses = vec![format!("member-{index}.invalid:1")];
         Member::new(format!("member-{index}"), create_key(index).public_keys(), addresses, Quota::DEFAULT)
     });
-    SignedRoster::create_single_authority([0; 32], members.collect(), Budget::DEFAULT).unwrap().roster().clone()
+    SignedRoster::create_single_authority([0; 32], members.collect(), Budget::DEFAULT).unwrap()
 }
 
 pub fn create_limits(member_count: u16) -> Limits {
@@ -45,17 +49,22 @@ pub fn create_chain(first: Slot, mut prev: Option<MessageRef>, length: u32, vari
     (0..length).map(sign).collect()
 }
 
-/// A log that holds headers and has pruned every delivery.
+/// A log that holds headers, and retains no slot.
 #[derive(Default)]
-pub struct HeaderLog(pub Vec<Header>);
+pub struct HeaderLog {
+    pub headers: Vec<Header>,
+    /// The originals of the retained records.
+    pub records: Vec<MessageRef>,
+}
 
 impl History for HeaderLog {
     fn poll_delivered_id(&mut self, _: MemberId, _: Slot) -> Poll<Option<MessageId>> {
         Poll::Ready(None)
     }
 
-    fn is_skipped(&mut self, _: Slot) -> bool {
-        false
+    fn poll_recorded_id(&mut self, _: MemberId, update: MessageRef) -> Poll<Option<MessageId>> {
+        let records = self.records.iter().filter(|record| record.slot == update.slot);
+        Poll::Ready(records.map(|record| record.id).max_by_key(|&id| id == update.id))
     }
 
     fn is_pruned(&mut self, _: Slot) -> bool {
@@ -63,19 +72,11 @@ impl History for HeaderLog {
     }
 
     fn poll_header(&mut self, reference: MessageRef) -> Poll<Option<Header>> {
-        Poll::Ready(self.0.iter().find(|header| header.reference() == reference).cloned())
+        Poll::Ready(self.headers.iter().find(|header| header.reference() == reference).cloned())
     }
 
-    fn poll_update_digest(&mut self, header: &Header) -> Poll<crate::message::UpdateDigest> {
-        Poll::Ready(header.compute_update_digest(header.links().map(|link| link.id)))
-    }
-
-    fn poll_key_use(&mut self, _: &Header) -> Poll<crate::history::KeyUse> {
-        Poll::Ready(Default::default())
-    }
-
-    fn poll_is_late(&mut self, _: &Header, newer_chains: &[crate::frontier::Chain]) -> Poll<bool> {
-        Poll::Ready(!newer_chains.is_empty())
+    fn poll_first_copy(&mut self, _: &Header) -> Poll<Option<MessageId>> {
+        Poll::Ready(None)
     }
 }
 
@@ -88,10 +89,10 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn new(member_count: u16) -> Self {
-        let roster = create_roster(member_count);
-        let samples = Samples::new(&create_key(0), &roster);
+        let rosters = RosterHistory::new(create_signed_roster(member_count), &[]).unwrap();
+        let samples = Samples::new(&create_key(0), rosters.current().roster());
         Self {
-            broadcast: Broadcast::new(MemberId(0), roster, samples, Default::default()),
+            broadcast: Broadcast::new(MemberId(0), &rosters, samples, Default::default(), Default::default()),
             log: HeaderLog::default(),
             permission: Permission::All,
         }
@@ -105,16 +106,21 @@ impl TestNode {
     pub fn store_headers(&mut self, headers: &[Header]) {
         let roster = self.broadcast.roster().clone();
         headers.iter().for_each(|header| self.broadcast.insert_header(header.clone(), &roster, true));
-        self.log.0.extend_from_slice(headers);
+        self.log.headers.extend_from_slice(headers);
     }
 
-    /// Returns the deliveries.
+    /// Returns the delivered slots.
     pub fn apply_rules(&mut self) -> Vec<MessageRef> {
+        self.take_deliveries().iter().map(|delivery| delivery.header.reference()).collect()
+    }
+
+    pub fn take_deliveries(&mut self) -> Vec<Delivery> {
         let mut deliveries = Vec::new();
         while self.broadcast.has_changes() {
             self.broadcast.evaluate_changes(&mut self.log, self.permission);
             while let Some(delivery) = self.broadcast.poll_delivery(&mut self.log) {
-                deliveries.push(delivery.header.reference());
+                self.log.records.extend((!delivery.is_repeat).then(|| delivery.header.origin()));
+                deliveries.push(delivery);
             }
         }
         deliveries

@@ -1,29 +1,22 @@
 //! Which messages are stored and can be echoed. Only echo has limits, and the window bounds what a key can leave here.
 
 use std::task::{Poll, ready};
-use std::time::Duration;
 
 use super::chain::Chain;
-use super::links::poll_delivered_id;
 use super::{Broadcast, EvidenceSet};
 use crate::config::Window;
 use crate::flow::Rate;
 use crate::history::History;
 use crate::message::Header;
-use crate::publisher::MAX_RANDOM_STEP;
 use crate::roster::Roster;
-use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
+use crate::types::{MemberId, MessageRef, Seq, Slot};
 
-/// Incarnations that are not explained by a roster change or an exhausted index.
-const INCARNATION_RATE: Rate = Rate::new(1.0 / 60.0, 64.0);
+/// Incarnations that are not explained by a roster change, an exhausted index or the carriers of their term.
+const INCARNATION_RATE: Rate = Rate::new(1.0 / 60.0, 256.0);
 /// Every incarnation is remembered forever, so its rate falls with the square of a sender's count divided by this.
 const INCARNATION_COUNT_SCALE: f64 = 64.0;
 /// Every tip of a sender's history is in every complete merged frame. The limit applies to each roster version.
 const MAX_TIP_COUNT: usize = 16;
-/// A message without a vote is kept this long after it has become impossible to echo.
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
-/// Echoed messages of superseded incarnations leave a key's window at one window per this time.
-const WINDOW_RELEASE_TIME: Duration = Duration::from_secs(30 * 86_400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
@@ -62,7 +55,7 @@ impl Broadcast {
         let is_needed = version.is_some() || chain.is_some_and(|chain| slot.index() < chain.ends.voted);
         let is_backlog_full = chain.is_some_and(|chain| slot.index() < chain.floor && self.backlog_size.is_full());
         if !is_backlog_full
-            && (is_needed || self.is_echo_possible(slot, signing_key) || self.is_reported_old_slot(slot, signing_key))
+            && (is_needed || self.is_echo_possible(slot, signing_key) || self.has_room_for_expected(slot))
             && self.has_window_room(slot, signing_key)
         {
             Admission::Store
@@ -82,20 +75,32 @@ impl Broadcast {
         }
     }
 
-    /// Returns whether the roster version, key and incarnation of `slot` permit an echo.
+    /// Returns whether the roster version, key and term of `slot` permit an echo.
     pub fn is_echo_possible(&self, slot: Slot, signing_key: [u8; 32]) -> bool {
-        is_key_eligible(slot, signing_key, &self.roster, &self.evidence) && !self.is_superseded(slot)
+        is_key_eligible(slot, signing_key, &self.roster, &self.evidence)
+            && !self.is_superseded(slot)
+            && !self.is_below_promise(slot, signing_key)
     }
 
     /// Each roster version has its own window, because the undecided messages of an older one may stay undecided.
     /// A `slot` beyond the current version selects the current one.
     pub fn has_window_room(&self, slot: Slot, signing_key: [u8; 32]) -> bool {
-        let (mut usage, mut other_chain_count) = (Window::default(), 0);
         let version = slot.seq.roster_version().min(self.roster.version);
-        let is_counted =
-            |chain: &&Chain| chain.first.seq.roster_version() == version && chain.signing_key == Some(signing_key);
-        for chain in self.chains[slot.sender].iter().filter(is_counted) {
-            usage.message_count += chain.window_usage.message_count;
+        self.has_room_among(slot, |chain| {
+            chain.first.seq.roster_version() == version && chain.signing_key == Some(signing_key)
+        })
+    }
+
+    /// The expected messages of all roster versions share one window.
+    fn has_room_for_expected(&self, slot: Slot) -> bool {
+        self.is_expected(slot) && self.has_room_among(slot, |chain| chain.has_expected_messages)
+    }
+
+    fn has_room_among(&self, slot: Slot, is_counted: impl Fn(&Chain) -> bool) -> bool {
+        let (mut usage, mut other_chain_count) = (Window::default(), 0);
+        for chain in self.chains[slot.sender].iter().filter(|chain| is_counted(chain)) {
+            // The index of carriers doubles their memory.
+            usage.message_count += chain.window_usage.message_count << u32::from(chain.first.seq.is_carrier());
             usage.byte_count += chain.window_usage.byte_count;
             other_chain_count += u64::from(chain.first != slot.chain() && chain.window_usage.message_count > 0);
         }
@@ -118,7 +123,7 @@ impl Broadcast {
     ) -> Poll<Option<Header>> {
         let slot = reference.slot;
         let other_id = if self.frontier.contains(slot) {
-            ready!(poll_delivered_id(&self.frontier, history, peer, slot)).filter(|&id| id != reference.id)
+            ready!(self.poll_delivered_id(peer, slot, history)).filter(|&id| id != reference.id)
         } else {
             self.get_chain(slot).and_then(|chain| {
                 let mut versions = chain.versions.range(chain.find_slot(slot.index()));
@@ -134,143 +139,45 @@ impl Broadcast {
         self.frontier.get_chains(slot.sender).last().is_some_and(|latest| latest.last.chain() > slot.chain())
     }
 
-    /// Returns whether `header` opens an incarnation that skips a delivered one which may have been opened later, or
-    /// forks a history with too many tips. The former is a message that was lost with a disk and has the higher `seq`.
-    /// It must not make its sender's saved messages late.
-    ///
-    /// Older roster versions do not count: a copy skips its original, which only some members may have delivered.
+    /// Returns whether `header` forks a history that has too many tips in its roster version.
     pub fn is_refused_fork(&self, header: &Header) -> bool {
         let (slot, prev) = (header.slot(), header.prev().map(|prev| prev.slot));
-        let chains = self.frontier.get_chains(slot.sender);
-        let chains =
-            &chains[chains.partition_point(|chain| chain.last.seq.roster_version() < slot.seq.roster_version())..];
-        let mut skipped = chains.iter().rev().take_while(|chain| prev < Some(chain.last.chain()));
-        let is_counted_tip = |chain: &&crate::frontier::Chain| {
-            chain.is_tip && chain.last_id.is_some() && chain.last.seq.roster_version() == slot.seq.roster_version()
-        };
+        let chains = self.frontier.chains_of(slot.sender).rev();
+        let chains = chains.take_while(|chain| chain.last.seq.roster_version() >= slot.seq.roster_version());
         slot.index() == 0
-            && prev < chains.last().map(|chain| chain.last)
-            && (skipped
-                .any(|chain| chain.last.seq.incarnation().saturating_add(MAX_RANDOM_STEP) > slot.seq.incarnation())
-                || chains.iter().filter(is_counted_tip).count() >= MAX_TIP_COUNT)
+            && prev < self.frontier.get_chains(slot.sender).last().map(|chain| chain.last)
+            && chains.filter(|chain| chain.is_tip && chain.last_id.is_some()).count() >= MAX_TIP_COUNT
+    }
+
+    /// Returns whether `header` is a carrier that would add a chain to the recorded updates. Its echo is charged as an
+    /// incarnation, because one chain of carriers can add a window of them before any is delivered.
+    pub(super) fn carries_unknown_chain(&self, header: &Header) -> bool {
+        let origin = header.origin_slot();
+        header.is_carrier() && origin.index() == 0 && self.recorded.get_chain(origin).is_none()
     }
 
     pub(super) fn exceeds_incarnation_rate(&mut self, header: &Header) -> bool {
-        is_restart(header) && self.drain_incarnation_bucket(header.slot().sender) >= INCARNATION_RATE.burst
+        (is_restart(header) || self.carries_unknown_chain(header))
+            && self.drain_incarnation_bucket(header.slot().sender) >= INCARNATION_RATE.burst
     }
 
-    pub(super) fn charge_incarnation(&mut self, header: &Header) {
-        if is_restart(header) {
-            self.drain_incarnation_bucket(header.slot().sender);
-            self.incarnation_buckets[header.slot().sender].add(1.0, INCARNATION_RATE.burst + 1.0);
-        }
+    pub(super) fn charge_incarnation(&mut self, sender: MemberId) {
+        self.drain_incarnation_bucket(sender);
+        self.incarnation_buckets[sender].add(1.0, INCARNATION_RATE.burst + 1.0);
     }
 
     fn drain_incarnation_bucket(&mut self, sender: MemberId) -> f64 {
         let divisor = 1.0 + (self.frontier.get_chains(sender).len() as f64 / INCARNATION_COUNT_SCALE).powi(2);
         self.incarnation_buckets[sender].drain(self.now, INCARNATION_RATE.per_second / divisor)
     }
-
-    /// Compacts stalled chains, and discards messages that can never be echoed. Call it every few seconds.
-    pub fn release_memory(&mut self) {
-        let senders: Vec<_> = self.chains.values().filter_map(|chains| Some(chains.first()?.first.sender)).collect();
-        self.version_count = self.chains.values().flatten().map(|chain| chain.versions.len()).sum();
-        self.compact_chains(&senders);
-        for sender in senders {
-            let mut chains = std::mem::take(&mut self.chains[sender]);
-            let mut released_version = None;
-            let last_signed = chains.iter().rfind(|chain| chain.signing_key.is_some()).map(|chain| chain.first);
-            let last_delivered = self.frontier.get_chains(sender).last().map(|chain| chain.last);
-            let last_version = last_signed.max(last_delivered).map_or(0, |slot| slot.seq.roster_version());
-            for chain in &mut chains {
-                let discarded_count = self.changes.discarded.len();
-                let is_superseded = self.is_superseded(chain.first);
-                // The outbox needs this node's own messages until they are signed again.
-                let is_ineligible = !chain.is_echoable && sender != self.member_id;
-                if !is_superseded && !is_ineligible {
-                    chain.discard_timeout_start = self.now;
-                } else if self.now >= chain.discard_timeout_start + DISCARD_TIMEOUT {
-                    if chain.first.seq.roster_version() < last_version {
-                        self.discard_echoed_messages(chain);
-                    }
-                    // Each window releases from one chain at a time.
-                    let version = Some(chain.first.seq.roster_version());
-                    let may_release = is_superseded
-                        && chain.window_usage.message_count > 0
-                        && std::mem::replace(&mut released_version, version) != version;
-                    self.discard_messages(chain, may_release);
-                }
-                chain.are_all_changed |= std::mem::take(&mut chain.is_rate_limited);
-                if (chain.are_all_changed || self.changes.discarded.len() > discarded_count)
-                    && !std::mem::replace(&mut chain.is_changed, true)
-                {
-                    self.changed_chains.push(chain.first);
-                }
-            }
-            self.chains[sender] = chains;
-        }
-        let chains = &self.chains;
-        self.waiters.retain(|(_, waiter)| chains[waiter.sender].iter().any(|chain| chain.first == waiter.chain()));
-        self.limit_forked_chains();
-    }
-
-    /// Discards from the end of `chain` what no honest member is known to be ready for. Its sender has signed under a later roster
-    /// version, which has a window of its own. Echoes count no longer in `chain`, so only a message that had ready votes
-    /// before the change can be decided, and the members that are ready keep it.
-    fn discard_echoed_messages(&mut self, chain: &mut Chain) {
-        let honest_count = self.samples.current().thresholds.feedback_threshold;
-        while let Some(version) = chain.versions.back()
-            && version.index >= chain.ends.committed
-            && Votes::ECHO.contains(version.votes)
-            && chain.get_tally(chain.versions.len() - 1).is_some_and(|tally| tally.get_counts(0).readies < honest_count)
-        {
-            let (index, position) = (version.index, chain.versions.len() - 1);
-            if !version.votes.is_empty() {
-                // Subscribers may still know the echo, so later votes must name their ids.
-                chain.is_forked = true;
-                self.unannounced_chains.push(chain.first);
-            }
-            self.changes.discarded.push(chain.get_reference(position));
-            chain.remove_version(position);
-            (chain.ends.voted, chain.scanned_end) = (chain.ends.voted.min(index), chain.scanned_end.min(index));
-            chain.voter_ends = Default::default();
-        }
-    }
-
-    /// Discards from the end of `chain` what has no vote. With `may_release`, one echoed message goes when it is due.
-    fn discard_messages(&mut self, chain: &mut Chain, may_release: bool) {
-        while let Some(version) = chain.versions.back().filter(|version| version.index >= chain.ends.committed) {
-            if version.votes.is_empty() && version.index >= chain.ends.voted {
-                let position = chain.versions.len() - 1;
-                self.changes.discarded.push(chain.get_reference(position));
-                chain.remove_version(position);
-                continue;
-            }
-            let Some(position) = chain.versions.iter().rposition(|version| version.is_stored()) else { return };
-            let (version, window) = (&mut chain.versions[position], self.get_window(chain.first.sender));
-            let messages_per_window = window.message_count.min(window.byte_count / u64::from(version.stored_size));
-            let release_time =
-                chain.released_at.max(chain.advanced_at) + WINDOW_RELEASE_TIME / messages_per_window.max(1) as u32;
-            if may_release && !version.is_decided && self.now >= release_time {
-                version.votes = version.votes.without(Votes::ECHO);
-                (chain.released_at, chain.is_forked) = (self.now, true);
-                let has_votes = !version.votes.is_empty();
-                self.changes.discarded.push(chain.get_reference(position));
-                chain.set_stored_size(position, 0);
-                if !has_votes && position + 1 == chain.versions.len() {
-                    chain.ends.voted = chain.ends.voted.min(chain.versions[position].index);
-                    chain.remove_version(position);
-                }
-            }
-            return;
-        }
-    }
 }
 
-fn is_restart(header: &Header) -> bool {
+pub(super) fn is_restart(header: &Header) -> bool {
     let seq = header.slot().seq;
     let is_explained = |prev: MessageRef| {
-        prev.slot.seq.roster_version() != seq.roster_version() || prev.slot.index() == Seq::MAX_INDEX
+        prev.slot.seq.roster_version() != seq.roster_version()
+            || prev.slot.index() == Seq::MAX_INDEX
+            || (prev.slot.seq.is_carrier() && prev.slot.seq.term() == seq.term())
     };
     seq.index() == 0 && !header.prev().is_some_and(is_explained)
 }

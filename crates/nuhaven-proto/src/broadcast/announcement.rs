@@ -4,7 +4,6 @@ use std::task::{Poll, ready};
 
 use super::Broadcast;
 use super::chain::Version;
-use super::links::poll_delivered_id;
 use crate::history::History;
 use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
 use crate::wire::MAX_ANSWER_VOTES;
@@ -108,7 +107,7 @@ impl Broadcast {
         let mut votes = self.get_chain(slot).map(|chain| chain.list_vote_tips(0, slot.index())).unwrap_or_default();
         votes.drain(..votes.len().saturating_sub(MAX_ANSWER_VOTES - 1));
         if let Some(slot) = self.frontier.get_chain(slot).map(|chain| chain.last.min(slot)) {
-            let id = ready!(poll_delivered_id(&self.frontier, history, peer, slot));
+            let id = ready!(self.poll_delivered_id(peer, slot, history));
             votes.extend(id.map(|id| (MessageRef { slot, id }, Votes::DELIVERED)));
         }
         Poll::Ready(votes)

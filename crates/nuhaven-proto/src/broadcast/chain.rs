@@ -7,15 +7,14 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::compaction::Compaction;
-use super::gap_order::GapWait;
-use super::links::LinkCheck;
+use super::records::LinkCheck;
 use super::tally::{Planes, Tally, WordMasks};
 use super::voter_ends::VoterEnds;
 use crate::config::Window;
 use crate::message::Header;
 use crate::params::Thresholds;
 use crate::sample::Samples;
-use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use crate::votes::BallotWord;
 
 #[derive(Default)]
@@ -24,6 +23,8 @@ pub struct Version {
     pub id: MessageId,
     /// `None` without a verified header, and at index 0.
     pub prev_id: Option<MessageId>,
+    /// That of a carrier with a verified header.
+    pub origin_seq: Seq,
     /// The preceding element of [`Chain::versions`] is its `prev`.
     follows_previous: bool,
     /// In a compacted chain, the number of positions to the ancestor that counts its votes.
@@ -141,7 +142,8 @@ pub struct Chain {
     pub queried_end: u32,
     /// The usual peers refuse the head, and a quorum has answered that no honest member has delivered it.
     pub is_head_unavailable: bool,
-    pub gap_wait: GapWait,
+    /// It has messages that only [`super::Broadcast::expect_messages`] has admitted.
+    pub has_expected_messages: bool,
     pub is_changed: bool,
     /// The slots to evaluate, or all of them.
     pub changed_indexes: SmallVec<[u32; 4]>,
@@ -270,6 +272,7 @@ impl Chain {
     pub fn set_header(&mut self, now: Duration, position: usize, header: Header, samples: &Samples) {
         let version = &mut self.versions[position];
         version.prev_id = header.prev().filter(|_| version.index > 0).map(|prev| prev.id);
+        version.origin_seq = header.origin_slot().seq;
         version.is_history = version.index < self.ends.delivered;
         (version.is_signed, version.details) = (true, Some(Details::new(now, header)));
         self.link_version(position);
@@ -438,7 +441,7 @@ impl Chain {
             (self.awaited_since, self.awaited_end) = (now, self.ends.voted);
         }
         (self.next_index, self.last_id, self.advanced_at, self.extra_lookahead) = (last_index + 1, last_id, now, 0);
-        (self.is_head_unavailable, self.gap_wait) = (false, GapWait::None);
+        self.is_head_unavailable = false;
         self.update_compaction();
         self.mark_slot_changed(self.next_index);
     }

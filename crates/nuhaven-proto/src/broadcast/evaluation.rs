@@ -3,17 +3,18 @@
 use std::task::Poll;
 
 use super::Broadcast;
+use super::admission::is_restart;
 use super::chain::{Chain, Details, Ends, Version};
-use super::links::poll_delivered_id;
 use super::progress::Certainty;
+use super::records::{Delivery, UpdateState};
 use super::rules::{Facts, PrevState, Quorums, apply_rules};
-use crate::history::{History, KeyUse, MAX_LOOKUPS_PER_SENDER};
+use crate::history::{History, MAX_LOOKUPS_PER_SENDER};
 use crate::message::Header;
 use crate::params::Thresholds;
 use crate::types::{MessageRef, Slot, Votes};
 
-/// Lookups of idempotency keys that one chain starts at once.
-const MAX_PARALLEL_KEY_LOOKUPS: usize = 32;
+/// The deliveries whose lookups one chain starts at once.
+const MAX_PARALLEL_DELIVERY_LOOKUPS: usize = 32;
 const DELIVERED_PREV: PrevState = PrevState { is_echoed: true, is_ready: true, is_committed: true, is_delivered: true };
 const VOTED_PREV: PrevState = PrevState { is_delivered: false, ..DELIVERED_PREV };
 
@@ -26,21 +27,11 @@ pub enum Permission {
     All,
 }
 
-pub struct Delivery {
-    pub header: Header,
-    pub is_late: bool,
-    pub key_use: KeyUse,
-    /// Present if this node is the sender.
-    pub own_digest: Option<crate::message::UpdateDigest>,
-    pub unverified_links: u64,
-}
-
-/// What a version implies for a slot that may be in another chain.
+/// What a version implies for a slot that may be in another chain. A link or `prior` implies nothing for its slot, because
+/// a carrier may have recorded that update.
 enum Effect {
     Decide(MessageRef),
     Fetch(MessageRef),
-    /// An honest member has delivered the slot.
-    Require(Slot),
     Echoed(Slot),
 }
 
@@ -114,7 +105,7 @@ impl Broadcast {
         let needs_echo = permission == Permission::All && !version.votes.contains(Votes::ECHO);
         let mut facts = self.collect_vote_facts(chain, position);
         if facts.is_stored && (needs_echo || version.is_decided) {
-            self.collect_message_facts(chain, position, &mut facts, history, effects);
+            self.collect_message_facts(chain, position, &mut facts, history);
         }
         let steps = apply_rules(&facts, quorums);
         let version = &chain.versions[position];
@@ -144,8 +135,19 @@ impl Broadcast {
         if self.unannounced_chains.last() != Some(&chain.first) {
             self.unannounced_chains.push(chain.first);
         }
-        if votes.contains(Votes::ECHO) && !self.chains[chain.first.sender].is_empty() {
-            effects.push(Effect::Echoed(reference.slot));
+        if votes.contains(Votes::ECHO) {
+            chain
+                .signing_key
+                .into_iter()
+                .for_each(|key| self.set_promise(chain.first.sender, key, chain.first.seq.term()));
+            if chain.versions[position]
+                .details
+                .as_ref()
+                .is_some_and(|details| self.carries_unknown_chain(&details.header))
+            {
+                self.charge_incarnation(reference.slot.sender);
+            }
+            effects.extend((!self.chains[chain.first.sender].is_empty()).then_some(Effect::Echoed(reference.slot)));
         }
         chain.count_own_votes(position, &self.samples, self.member_id, votes)
     }
@@ -177,6 +179,7 @@ impl Broadcast {
             is_stored: version.is_stored(),
             has_other_version: (chain.is_forked && chain.find_slot(version.index).len() > 1)
                 || (!chain.is_echoable && has_evidence()),
+            is_below_promise: chain.signing_key.is_some_and(|key| self.is_below_promise(chain.first, key)),
             prev,
             is_prev_of_decided: version.is_decided,
             awaits_pruned_history: is_unrecovered,
@@ -192,12 +195,11 @@ impl Broadcast {
         position: usize,
         facts: &mut Facts,
         history: &mut impl History,
-        effects: &mut Vec<Effect>,
     ) {
         let reference = chain.get_reference(position);
-        let is_echoable = chain.is_echoable && !chain.has_other_successor(position);
+        let is_echoable = chain.is_echoable && !facts.is_below_promise && !chain.has_other_successor(position);
         let version = &chain.versions[position];
-        let is_first = version.index == 0;
+        let (is_first, is_decided) = (version.index == 0, version.is_decided);
         facts.is_sender_eligible =
             (facts.prev.is_echoed || is_first) && is_echoable && !self.is_superseded(reference.slot);
         // Other decided versions would take the sender's lookups from the head, and compaction could free their headers again.
@@ -206,30 +208,63 @@ impl Broadcast {
         if needs_header {
             self.load_header(chain, position, history);
         }
-        let version = &mut chain.versions[position];
-        let Some(Details { header, links, has_waited, .. }) = version.details.as_deref_mut() else {
+        let Some(Details { header, links, .. }) = chain.versions[position].details.as_deref_mut() else {
             facts.is_sender_eligible = false;
             return;
         };
-        let mut awaited = if links.is_complete { None } else { links.update(header, &self.frontier, history) };
-        (facts.are_links_delivered, facts.has_false_reference) = (links.is_complete, links.has_mismatch);
-        if is_first {
-            awaited = self.collect_prev_facts(header, facts, history).or(awaited);
-            if !version.is_decided && facts.prev.is_echoed && !links.is_complete {
-                awaited = header.links().map(|link| link.slot).find(|&slot| !self.frontier.contains(slot));
-            }
-            chain.is_rate_limited = facts.is_sender_eligible && self.exceeds_incarnation_rate(header);
-            facts.is_sender_eligible &= !chain.is_rate_limited && !self.is_refused_fork(header);
+        if !links.is_complete || links.unverified_links != 0 {
+            self.check_links(links, header, history);
         }
-        let is_blocking =
-            if version.is_decided { is_first || facts.prev.is_delivered } else { facts.is_sender_eligible };
-        if let Some(slot) = awaited.filter(|_| is_blocking) {
-            *has_waited = true;
+        (facts.are_citations_recorded, facts.has_false_reference) = (links.is_complete, links.has_mismatch);
+        let header = &chain.versions[position].details.as_ref().expect("the version has a header").header;
+        let awaited_prev = if is_first { self.collect_prev_facts(header, facts, history) } else { None };
+        facts.is_sender_eligible &= (header.is_carrier() || !header.is_format_1())
+            && (!facts.awaits_pruned_history || self.follows_all_deliveries(chain, header));
+        let mut is_rate_limited = false;
+        // Within a chain of originals, `prior` is `prev`.
+        if is_first || header.is_carrier() {
+            self.collect_prior_facts(chain, header, is_decided, facts, history);
+            is_rate_limited = facts.is_sender_eligible && self.exceeds_incarnation_rate(header);
+            facts.is_sender_eligible &= !is_rate_limited && !self.is_refused_fork(header);
+        }
+        if header.is_carrier() && facts.is_sender_eligible && !chain.versions[position].votes.contains(Votes::ECHO) {
+            facts.is_sender_eligible = self.poll_origin_permission(chain, header, history) == Poll::Ready(true);
+        }
+        let is_blocking = if is_decided { is_first || facts.prev.is_delivered } else { facts.is_sender_eligible };
+        // The echo of a first message waits for its citations only, once `prev` has an echo.
+        let awaits_citations = !is_decided && facts.prev.is_echoed && !facts.are_citations_recorded;
+        let awaited = awaited_prev.filter(|_| !awaits_citations).or_else(|| {
+            let may_wait = is_blocking && !facts.are_citations_recorded;
+            may_wait.then(|| self.find_awaited_citation(chain, header)).flatten()
+        });
+        chain.is_rate_limited |= is_rate_limited;
+        if let Some((slot, details)) = awaited.filter(|_| is_blocking).zip(chain.versions[position].details.as_mut()) {
+            details.has_waited = true;
             self.waiters.insert((slot, reference.slot));
-            effects.extend(version.is_decided.then_some(Effect::Require(slot)));
         }
-        if let Some(details) = chain.versions[position].details.as_ref().filter(|_| facts.awaits_pruned_history) {
-            facts.is_sender_eligible &= self.follows_all_deliveries(chain, &details.header);
+    }
+
+    /// Returns an unrecorded link, or else `prior` unless `prev` holds it.
+    fn find_awaited_citation(&self, chain: &Chain, header: &Header) -> Option<Slot> {
+        let prior = header.prior().filter(|_| !self.does_prev_hold_prior(chain, header));
+        header.links().chain(prior).map(|cited| cited.slot).find(|&slot| self.is_awaited(slot))
+    }
+
+    /// For a carrier, or the first original of a chain.
+    fn collect_prior_facts(
+        &self,
+        chain: &Chain,
+        header: &Header,
+        is_decided: bool,
+        facts: &mut Facts,
+        history: &mut impl History,
+    ) {
+        let Some(prior) = header.prior().filter(|_| !self.does_prev_hold_prior(chain, header)) else { return };
+        facts.are_citations_recorded &= !self.is_awaited(prior.slot);
+        // Only an echo compares the id, and the check of `prev` does that if both name one message.
+        if facts.is_sender_eligible && !is_decided && header.prev() != Some(prior) {
+            let state = self.poll_update_state(prior.slot.sender, prior, history);
+            facts.has_false_reference |= matches!(state, Poll::Pending | Poll::Ready(UpdateState::Contradicted));
         }
     }
 
@@ -265,7 +300,7 @@ impl Broadcast {
             return Some(prev.slot);
         }
         // Unlike a link, `prev` must match an id that this node holds.
-        let delivered_id = poll_delivered_id(&self.frontier, history, prev.slot.sender, prev.slot);
+        let delivered_id = self.poll_delivered_id(prev.slot.sender, prev.slot, history);
         facts.has_false_reference |= delivered_id != Poll::Ready(Some(prev.id));
         // A decided message may follow a pruned `prev`, but never another id.
         let is_delivered = matches!(delivered_id, Poll::Ready(id) if id.is_none_or(|id| id == prev.id));
@@ -314,7 +349,6 @@ impl Broadcast {
             Effect::Decide(prev) => self.decide_version(prev),
             Effect::Fetch(prev) if self.get_version(prev).is_none() => self.insert_reference(prev),
             Effect::Fetch(prev) => self.raise_ends(prev.slot, Ends { voted: prev.slot.end(), ..Ends::default() }),
-            Effect::Require(slot) => self.raise_ends(slot, Ends::from_delivered(slot.end())),
             Effect::Echoed(slot) => self.wake_waiters(slot),
         }
     }
@@ -329,15 +363,13 @@ impl Broadcast {
 
     /// Delivers the next message. The caller must append it to the log before the next call, which may look it up.
     pub fn poll_delivery(&mut self, history: &mut impl History) -> Option<Delivery> {
-        let mut effects = Vec::new();
         while let Some(&first) = self.deliverable_chains.front() {
             let delivery = self.search_chain(first).ok().and_then(|index| {
                 let mut chain = self.chains[first.sender].remove(index);
-                let delivery = self.try_deliver_head(&mut chain, history, &mut effects);
+                let delivery = self.try_deliver_head(&mut chain, history);
                 self.chains[first.sender].insert(index, chain);
                 delivery
             });
-            effects.drain(..).for_each(|effect| self.apply_effect(effect));
             let Some(delivery) = delivery else {
                 self.deliverable_chains.pop_front();
                 continue;
@@ -348,18 +380,23 @@ impl Broadcast {
                 self.unannounced_chains.push(first);
             }
             self.mark_changed(first);
+            if slot.index() == 0 {
+                self.raise_promise(slot);
+            }
             self.wake_waiters(slot);
+            if header.is_carrier() {
+                self.wake_waiters(header.origin_slot());
+            }
+            // An echo may wait for that id.
+            if delivery.is_second_id {
+                self.mark_all_changed();
+            }
             return Some(delivery);
         }
         None
     }
 
-    fn try_deliver_head(
-        &mut self,
-        chain: &mut Chain,
-        history: &mut impl History,
-        effects: &mut Vec<Effect>,
-    ) -> Option<Delivery> {
+    fn try_deliver_head(&mut self, chain: &mut Chain, history: &mut impl History) -> Option<Delivery> {
         let position = chain.find_slot(chain.next_index).find(|&position| chain.versions[position].is_decided)?;
         if chain.versions[position].is_stored() && chain.versions[position].details.is_none() {
             let positions = position..chain.versions.len().min(position + MAX_LOOKUPS_PER_SENDER);
@@ -367,38 +404,25 @@ impl Broadcast {
         }
         let mut facts = self.collect_vote_facts(chain, position);
         if facts.is_stored {
-            self.collect_message_facts(chain, position, &mut facts, history, effects);
+            self.collect_message_facts(chain, position, &mut facts, history);
         }
         if !apply_rules(&facts, &self.get_quorums(chain)).deliver {
             return None;
         }
-        if self.try_start_gap_wait(chain, position, history) {
-            return None;
-        }
-        let header = &chain.versions[position].details.as_ref()?.header;
-        let Poll::Ready(key_use) = history.poll_key_use(header) else {
-            let following = chain.versions.range(position + 1..).take(MAX_PARALLEL_KEY_LOOKUPS);
-            for details in following.filter_map(|version| version.details.as_ref()) {
-                let _ = history.poll_key_use(&details.header);
+        let Details { header, links, .. } = chain.versions[position].details.as_deref()?;
+        let Poll::Ready(delivery) = self.poll_record(header, links.unverified_links, history) else {
+            let following = chain.versions.range(position + 1..).take(MAX_PARALLEL_DELIVERY_LOOKUPS);
+            for Details { header, .. } in following.filter_map(|version| version.details.as_deref()) {
+                let _ = self.poll_update_state(chain.first.sender, header.origin(), history);
+                let _ = header.is_format_1().then(|| history.poll_first_copy(header));
             }
             return None;
         };
-        let (slot, chains) = (header.slot(), self.frontier.get_chains(header.slot().sender));
-        let newer_chains = &chains[chains.partition_point(|delivered| delivered.last.chain() <= slot.chain())..];
-        let is_late =
-            if key_use.original.is_some() { Poll::Ready(false) } else { history.poll_is_late(header, newer_chains) };
-        let own_digest = if slot.sender == self.member_id {
-            history.poll_update_digest(header).map(Some)
-        } else {
-            Poll::Ready(None)
-        };
-        let (Poll::Ready(is_late), Poll::Ready(own_digest)) = (is_late, own_digest) else { return None };
-        let Details { header, links, .. } = *chain.versions[position].details.take()?;
-        if !chain.versions[position].is_history {
-            self.charge_incarnation(&header);
+        if !chain.versions[position].is_history && is_restart(&delivery.header) {
+            self.charge_incarnation(chain.first.sender);
         }
         self.backlog_size.record_delivery(chain);
-        chain.advance(self.now, header.slot().index(), Some(header.id()));
-        Some(Delivery { header, is_late, key_use, own_digest, unverified_links: links.unverified_links })
+        chain.advance(self.now, delivery.header.slot().index(), Some(delivery.header.id()));
+        Some(delivery)
     }
 }

@@ -8,47 +8,55 @@
 //! | `rules` | The five rules |
 //! | `evaluation` | Collects the facts for the rules, and takes the steps that they allow |
 //! | `admission` | Which messages are stored and can be echoed |
-//! | `chain`, `tally`, `links`, `evidence` | State |
+//! | `release` | Which undelivered messages are discarded |
+//! | `records` | Which updates are recorded, and what a delivery adds to the log |
+//! | `carriers`, `overlap` | Which carriers get an echo |
+//! | `promises` | A voter's side of the fence |
+//! | `chain`, `tally`, `evidence` | State |
 //! | `compaction` | The bound on the tallies and headers of undecided versions |
 //! | `announcement` | This node's votes, as subscribers get them |
 //! | `progress` | What is missing or stalled |
 //! | `backlog_size` | The bytes that a catch-up may store |
 //! | `pruned` | The history that most members have pruned |
-//! | `reported` | The own messages that single members report as delivered |
-//! | `gap_order` | Which chain of a sender is delivered first after a gap |
 
 mod admission;
 mod announcement;
 mod backlog_size;
+mod carriers;
 mod chain;
 mod compaction;
 mod evaluation;
 mod evidence;
-mod gap_order;
 mod holes;
-mod links;
+mod overlap;
 mod progress;
+mod promises;
 mod pruned;
-mod reported;
+mod records;
+mod release;
 mod rules;
 mod tally;
 #[cfg(test)]
 mod tests;
 mod voter_ends;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cell::OnceCell;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use admission::Admission;
 pub use announcement::{Announcement, Branch};
 use backlog_size::BacklogSize;
+use carriers::CarrierIndex;
 pub use chain::Ends;
 use chain::{Chain, Version};
-pub use evaluation::{Delivery, Permission};
+pub use evaluation::Permission;
 pub use evidence::EvidenceSet;
 pub use progress::{Backlog, Certainty, Stall};
+use promises::{Promise, Proposals};
 pub use pruned::PrunedHistory;
+pub use records::Delivery;
 use tally::Planes;
 
 use crate::config::Window;
@@ -56,6 +64,7 @@ use crate::flow::Bucket;
 use crate::frontier::Frontier;
 use crate::member_table::MemberTable;
 use crate::message::{Evidence, Header};
+use crate::recorded::RecordedUpdates;
 use crate::roster::{Roster, RosterHistory};
 use crate::sample::{Samples, Voter};
 use crate::storage::Gap;
@@ -69,6 +78,8 @@ pub struct Changes {
     pub votes: Vec<(MessageRef, Votes)>,
     /// Messages to release from the log.
     pub discarded: Vec<MessageRef>,
+    /// Unrecorded originals whose echo is discarded, to append to the log before `discarded`.
+    pub echo_floors: Vec<Slot>,
     pub missing: Vec<(Slot, Certainty)>,
     /// New versions, to which waiting votes may bind.
     pub inserted: Vec<MessageRef>,
@@ -80,18 +91,25 @@ pub struct Changes {
 
 pub struct Broadcast {
     member_id: MemberId,
+    rosters: RosterHistory,
+    /// The current version of `rosters`.
     roster: Arc<Roster>,
+    first_overlapping_version: OnceCell<u16>,
     max_window_message_count: u64,
     samples: Samples,
     now: Duration,
     frontier: Frontier,
+    recorded: RecordedUpdates,
+    carriers: CarrierIndex,
+    promises: MemberTable<Promise>,
+    proposals: Proposals,
     /// Each sender's chains with undelivered versions, in ascending order.
     chains: MemberTable<Vec<Chain>>,
     evidence: EvidenceSet,
     incarnation_buckets: MemberTable<Bucket>,
     changed_chains: Vec<Slot>,
     deliverable_chains: VecDeque<Slot>,
-    /// Pairs of an undelivered slot and a slot that waits for it.
+    /// Pairs of an undelivered `prev` or an unrecorded original, and a slot that waits for it.
     waiters: BTreeSet<(Slot, Slot)>,
     unannounced_chains: Vec<Slot>,
     /// Chains in which this node's votes may not lie on one branch.
@@ -99,10 +117,6 @@ pub struct Broadcast {
     chains_with_holes: BTreeSet<Slot>,
     /// See [`Self::set_unrecovered_senders`].
     unrecovered_senders: BTreeSet<MemberId>,
-    /// The senders that may have a chain in [`gap_order::GapWait::Waiting`].
-    gap_wait_senders: BTreeSet<MemberId>,
-    /// The end of the reported slots in each own chain. See [`Self::set_reported_slots`].
-    reported_ends: BTreeMap<Slot, u32>,
     must_restart_stream: bool,
     backlog: Backlog,
     backlog_size: BacklogSize,
@@ -111,8 +125,21 @@ pub struct Broadcast {
 }
 
 impl Broadcast {
-    pub fn new(member_id: MemberId, roster: Arc<Roster>, samples: Samples, frontier: Frontier) -> Self {
-        Self {
+    pub fn new(
+        member_id: MemberId,
+        rosters: &RosterHistory,
+        samples: Samples,
+        frontier: Frontier,
+        recorded: RecordedUpdates,
+    ) -> Self {
+        let roster = rosters.current().roster().clone();
+        let mut broadcast = Self {
+            rosters: rosters.clone(),
+            first_overlapping_version: OnceCell::new(),
+            recorded,
+            carriers: CarrierIndex::default(),
+            promises: MemberTable::default(),
+            proposals: Proposals::default(),
             member_id,
             max_window_message_count: Window::compute_max_message_count(&roster),
             roster,
@@ -129,14 +156,15 @@ impl Broadcast {
             forked_chains: BTreeSet::new(),
             chains_with_holes: BTreeSet::new(),
             unrecovered_senders: BTreeSet::new(),
-            gap_wait_senders: BTreeSet::new(),
-            reported_ends: BTreeMap::new(),
             must_restart_stream: false,
             backlog: Backlog::default(),
             backlog_size: BacklogSize::default(),
             version_count: 0,
             changes: Changes::default(),
-        }
+        };
+        let last_slots = Vec::from_iter(broadcast.frontier.chains().map(|chain| chain.last));
+        last_slots.into_iter().for_each(|slot| broadcast.raise_promise(slot));
+        broadcast
     }
 
     pub fn set_time(&mut self, now: Duration) {
@@ -149,6 +177,10 @@ impl Broadcast {
 
     pub fn frontier(&self) -> &Frontier {
         &self.frontier
+    }
+
+    pub fn recorded(&self) -> &RecordedUpdates {
+        &self.recorded
     }
 
     pub fn samples(&self) -> &Samples {
@@ -168,7 +200,12 @@ impl Broadcast {
     pub fn insert_header(&mut self, header: Header, roster: &Roster, is_stored: bool) {
         let (reference, size) = (header.reference(), header.message_size());
         let (index, position) = self.find_or_insert_version(reference);
+        let is_expected = self.is_expected(reference.slot);
+        if header.is_carrier() {
+            self.carriers.insert_carrier(&header);
+        }
         let chain = &mut self.chains[reference.slot.sender][index];
+        chain.has_expected_messages |= is_expected;
         if chain.thresholds.is_none() {
             chain.thresholds = Some(self.samples.load_thresholds(roster));
             chain.signing_key = roster.get_active(reference.slot.sender).map(|member| member.keys.signing);
@@ -215,6 +252,13 @@ impl Broadcast {
         chain.versions[position].votes |= votes;
         chain.count_own_votes(position, &self.samples, self.member_id, votes);
         self.unannounced_chains.push(chain.first);
+        if votes.contains(Votes::ECHO) {
+            // A damaged carrier may have held any earlier original.
+            if reference.slot.seq.is_carrier() && !chain.versions[position].is_signed {
+                self.recorded.raise_echo_floor(reference.slot);
+            }
+            self.raise_promise(reference.slot);
+        }
     }
 
     pub fn raise_ends(&mut self, slot: Slot, ends: Ends) {
@@ -242,7 +286,8 @@ impl Broadcast {
     /// Applies a new current roster, or new content of any version after a fork of the roster. Returns the voters
     /// whose votes it has forgotten.
     pub fn handle_rosters(&mut self, rosters: &RosterHistory) -> Vec<Voter> {
-        self.roster = rosters.current().roster().clone();
+        (self.rosters, self.roster) = (rosters.clone(), rosters.current().roster().clone());
+        self.first_overlapping_version.take();
         self.max_window_message_count = Window::compute_max_message_count(&self.roster);
         self.evidence.retain_listed_keys(rosters);
         let mut removed_voters = self.samples.set_roster(&self.roster);
@@ -276,7 +321,10 @@ impl Broadcast {
         chain.scanned_end = 0;
         self.frontier.advance(gap.last, gap.last_id, None);
         self.unannounced_chains.push(gap.last.chain());
-        self.wake_waiters(gap.last);
+        self.recorded.record_gap(gap);
+        self.raise_promise(gap.last);
+        let first = if gap.last.seq.is_carrier() { *Slot::range_of(gap.last.sender).start() } else { gap.last.chain() };
+        self.wake_waiters_in(first..=gap.last);
     }
 
     /// Evaluates every chain again, after a change of the [`Permission`].
@@ -418,7 +466,11 @@ impl Broadcast {
 
     /// Wakes the chains that wait for `last`, or for an earlier slot of its chain.
     fn wake_waiters(&mut self, last: Slot) {
-        let range = (last.chain(), Slot::default())..=(last, *Slot::range_of(MemberId(u16::MAX)).end());
+        self.wake_waiters_in(last.chain()..=last);
+    }
+
+    fn wake_waiters_in(&mut self, slots: std::ops::RangeInclusive<Slot>) {
+        let range = (*slots.start(), Slot::default())..=(*slots.end(), *Slot::range_of(MemberId(u16::MAX)).end());
         while let Some((_, waiter)) = self.waiters.extract_if(range.clone(), |_| true).next() {
             if self.search_chain(waiter).is_ok() {
                 let index = self.mark_changed(waiter);

@@ -344,15 +344,37 @@ impl Broadcast {
     }
 
     /// Returns the chain whose head the delivery of `slot` waits for, and that waits for no other slot.
-    pub(super) fn find_awaited_chain(&self, mut slot: Slot) -> Option<&Chain> {
+    fn find_awaited_chain(&self, mut slot: Slot) -> Option<&Chain> {
         for _ in 0..MAX_DEPENDENCY_DEPTH {
             let chain = self.get_chain(slot)?;
             let header = chain.find_complete_head().and_then(|head| Some(&head.details.as_ref()?.header));
-            let mut cited = header.into_iter().flat_map(|header| header.prev().into_iter().chain(header.links()));
-            let Some(awaited) = cited.find(|cited| !self.frontier.contains(cited.slot)) else { return Some(chain) };
-            slot = awaited.slot;
+            let Some(header) = header else { return Some(chain) };
+            slot = match header.prev().filter(|prev| !self.frontier.contains(prev.slot)) {
+                Some(prev) => prev.slot,
+                None => match self.find_awaited_update(header) {
+                    Some(cited) => self.find_recording_chain(cited).map_or(cited, Chain::head),
+                    None => return Some(chain),
+                },
+            };
         }
         None
+    }
+
+    /// Returns the first chain whose backlog may record the original in `cited`: its own, or a later one of carriers.
+    fn find_recording_chain(&self, cited: Slot) -> Option<&Chain> {
+        self.chains[cited.sender].iter().find(|chain| {
+            chain.get_last_delivered_elsewhere() >= Some(cited)
+                && (chain.first == cited.chain() || chain.first.seq.is_carrier())
+        })
+    }
+
+    /// Returns the update that the decided head in `slot` waits for, if no known backlog may record it. An honest member has
+    /// recorded it, so this node has missed that member's votes in its chain or in a later one.
+    pub fn find_unlocated_citation(&self, slot: Slot) -> Option<Slot> {
+        let header = &self.get_chain(slot)?.find_complete_head()?.details.as_ref()?.header;
+        let is_prev_delivered = header.prev().is_none_or(|prev| self.frontier.contains(prev.slot));
+        self.find_awaited_update(header)
+            .filter(|&cited| is_prev_delivered && self.find_recording_chain(cited).is_none())
     }
 
     /// Returns whether `id` is undelivered here, and a member of the sample reports it as delivered or has committed it.

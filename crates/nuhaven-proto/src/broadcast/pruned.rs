@@ -102,6 +102,15 @@ impl Broadcast {
         })
     }
 
+    /// Returns whether the gap of `slot` must wait. A sender's chains are closed in order, or an update of an earlier one
+    /// could follow later ones.
+    pub fn is_gap_blocked(&self, slot: Slot) -> bool {
+        let mut earlier = self.chains[slot.sender].iter().take_while(|chain| chain.first < slot.chain());
+        earlier.any(|chain| {
+            chain.get_last_delivered_elsewhere().is_some() && !self.awaits_unavailable_message(chain.first)
+        })
+    }
+
     /// Returns the chains whose head is pruned, and those that wait for one of them, directly or not.
     pub fn find_chains_awaiting_pruned(&self) -> BTreeSet<Slot> {
         let pruned = self.chains.values().flatten().filter(|chain| chain.is_head_pruned());
@@ -109,7 +118,9 @@ impl Broadcast {
         let mut chains = BTreeSet::from_iter(unvisited.iter().copied());
         while let Some(first) = unvisited.pop() {
             let max_slot = *Slot::range_of(MemberId(u16::MAX)).end();
-            let waiters = self.waiters.range((first, Slot::default())..=(first.with_index(u32::MAX), max_slot));
+            // Carriers may record any earlier original.
+            let start = if first.seq.is_carrier() { *Slot::range_of(first.sender).start() } else { first };
+            let waiters = self.waiters.range((start, Slot::default())..=(first.with_index(u32::MAX), max_slot));
             unvisited.extend(waiters.map(|(_, waiter)| waiter.chain()).filter(|&chain| chains.insert(chain)));
         }
         chains

@@ -8,11 +8,15 @@ pub struct Facts {
     pub counts: Counts,
     /// The signature is valid and the whole message is in the log. Unless it is decided, that needed room in the window.
     pub is_stored: bool,
-    /// The roster version is the current one, and the key has not equivocated and may sign in this incarnation.
+    /// The roster version is the current one, and the key has not equivocated, may sign in this incarnation and may
+    /// carry this update.
     pub is_sender_eligible: bool,
     pub has_other_version: bool,
-    pub are_links_delivered: bool,
-    /// A link or `prev` names another id than the one that is delivered in its slot.
+    /// This node has promised its sender a higher term.
+    pub is_below_promise: bool,
+    /// The links are recorded, and `prior` is recorded or held by `prev`.
+    pub are_citations_recorded: bool,
+    /// A link, `prior` or `prev` names another id than the log has there.
     pub has_false_reference: bool,
     pub prev: PrevState,
     pub is_prev_of_decided: bool,
@@ -66,20 +70,21 @@ pub struct Steps {
 #[inline]
 pub fn apply_rules(facts: &Facts, quorums: &Quorums) -> Steps {
     let (counts, thresholds) = (facts.counts, quorums.votes);
+    let may_support = !facts.has_other_version && !facts.is_below_promise;
     let echo = facts.is_stored
         && facts.is_sender_eligible
-        && (facts.are_links_delivered || (facts.awaits_pruned_history && counts.echoes >= quorums.report_threshold))
+        && (facts.are_citations_recorded || (facts.awaits_pruned_history && counts.echoes >= quorums.report_threshold))
         && facts.prev.is_echoed
         && !facts.has_false_reference
-        && !facts.has_other_version;
-    let ready = (counts.echoes >= thresholds.echo_threshold && !facts.has_other_version)
-        || counts.readies >= thresholds.feedback_threshold;
+        && may_support;
+    let ready =
+        (counts.echoes >= thresholds.echo_threshold && may_support) || counts.readies >= thresholds.feedback_threshold;
     let commit = counts.readies >= thresholds.ready_threshold;
     let decide = counts.commits >= thresholds.commit_threshold
         || counts.reports >= quorums.report_threshold
         || counts.committee_reports >= quorums.committee_threshold
         || facts.is_prev_of_decided;
-    let deliver = decide && facts.is_stored && facts.prev.is_delivered && facts.are_links_delivered;
+    let deliver = decide && facts.is_stored && facts.prev.is_delivered && facts.are_citations_recorded;
     Steps {
         echo,
         ready: (ready || decide) && facts.prev.is_ready,
@@ -107,7 +112,7 @@ mod tests {
 
     /// Every combination of the flags, and of the counts on both sides of each threshold.
     fn list_all_facts() -> impl Iterator<Item = (usize, Facts)> {
-        (0..1 << 18).map(|bits: usize| {
+        (0..1 << 19).map(|bits: usize| {
             let is_set = |bit: usize| bits >> bit & 1 == 1;
             let counts = Counts {
                 echoes: if is_set(17) { 176 } else { 356 } + u16::from(is_set(10)),
@@ -120,9 +125,10 @@ mod tests {
                 counts,
                 is_stored: is_set(0),
                 is_sender_eligible: is_set(1),
-                are_links_delivered: is_set(2),
+                are_citations_recorded: is_set(2),
                 has_other_version: is_set(4),
                 has_false_reference: is_set(5),
+                is_below_promise: is_set(18),
                 prev: PrevState {
                     is_echoed: is_set(3),
                     is_ready: is_set(6),
@@ -140,10 +146,12 @@ mod tests {
     fn every_combination_of_facts_gives_the_specified_steps() {
         for (bits, facts) in list_all_facts() {
             let decide = bits & 0b11_1010_0000_0000 != 0;
-            let is_ready_by_echoes = facts.counts.echoes == 357 && !facts.has_other_version;
+            let is_ready_by_echoes = facts.counts.echoes == 357 && !facts.has_other_version && !facts.is_below_promise;
             let are_links_vouched = facts.awaits_pruned_history && facts.counts.echoes != 176;
             let expected = Steps {
-                echo: bits & 0b11_1011 == 0b00_1011 && (facts.are_links_delivered || are_links_vouched),
+                echo: bits & 0b11_1011 == 0b00_1011
+                    && !facts.is_below_promise
+                    && (facts.are_citations_recorded || are_links_vouched),
                 ready: facts.prev.is_ready && (decide || is_ready_by_echoes || facts.counts.readies != 176),
                 commit: facts.prev.is_committed && (decide || facts.counts.readies == 344),
                 decide,

@@ -156,10 +156,6 @@ impl Tally {
         self.words.get(word).map_or(0, |word| word.0[BRANCH_PLANE])
     }
 
-    pub fn has_report(&self, voter: Voter) -> bool {
-        self.words.get(voter.word()).is_some_and(|word| word.0[REPORT_PLANE] & voter.bit() != 0)
-    }
-
     pub fn clear_branch(&mut self, voter: Voter) {
         if let Some(word) = self.words.get_mut(voter.word()) {
             word.0[BRANCH_PLANE] &= !voter.bit();

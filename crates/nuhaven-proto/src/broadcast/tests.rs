@@ -1,3 +1,4 @@
+mod carriers;
 mod memory;
 mod rosters;
 mod slow_lookups;
@@ -207,7 +208,7 @@ fn sender_that_restarts_every_minute_gets_a_bounded_number_of_incarnations_per_y
             header = create_chain(create_slot(1, delivery_minutes.len() as u32 + 1, 0), prev, 1, 0).remove(0);
         }
     }
-    assert_eq!(delivery_minutes.partition_point(|&minute| minute == 0), 64);
+    assert_eq!(delivery_minutes.partition_point(|&minute| minute == 0), 256);
     node.broadcast.changes.votes.clear();
     node.store_headers(&[header]);
     node.apply_rules();

@@ -3,6 +3,8 @@
 //! Frames name only the tips of a sender's history. Following `prev` from there finds every earlier chain, but only one per
 //! round trip. So at each chain that it finds in that way, a node asks its committee for the others. A lost or shortened
 //! answer needs no retry, because `prev` then leads to another unknown chain.
+//!
+//! A cited update may have been recorded in its own slot or by any later carrier, so a stalled message asks for all of those.
 
 use std::collections::BTreeMap;
 
@@ -13,19 +15,30 @@ use crate::sample::Voter;
 use crate::types::{MemberId, MessageRef, Slot, Votes};
 use crate::wire::{MAX_QUERY_SLOTS, Packet};
 
-/// For each sender, the last chain that was found through a `prev` and has not been asked about.
-pub type DiscoveredChains = BTreeMap<MemberId, Slot>;
+/// For each sender, the chains to ask about: those from its last delivery here before the first slot, up to the second.
+pub type DiscoveredChains = BTreeMap<MemberId, (Slot, Slot)>;
 
 impl Engine {
+    pub(super) fn request_later_chains(&mut self, cited: Slot) {
+        self.request_chains(cited, *Slot::range_of(cited.sender).end());
+    }
+
+    fn request_chains(&mut self, first: Slot, end: Slot) {
+        let interval = self.discovered_chains.entry(first.sender).or_insert((first, end));
+        *interval = (interval.0.min(first), interval.1.max(end));
+    }
+
     pub(super) fn send_chain_query(&mut self) {
+        for chain in std::mem::take(&mut self.broadcast.changes.discovered) {
+            self.request_chains(chain, chain);
+        }
         let (now, discovered) = (self.now.monotonic, &mut self.discovered_chains);
-        discovered.extend(self.broadcast.changes.discovered.drain(..).map(|chain| (chain.sender, chain)));
         if discovered.is_empty() || !self.timers.chain_query.try_fire(now, QUERY_INTERVAL) {
             return;
         }
-        let find_interval = |(sender, end): (MemberId, Slot)| {
+        let find_interval = |(sender, (first, end)): (MemberId, (Slot, Slot))| {
             let delivered =
-                self.broadcast.frontier().chains_of(sender).map(|chain| chain.last).rfind(|&last| last < end);
+                self.broadcast.frontier().chains_of(sender).map(|chain| chain.last).rfind(|&last| last < first);
             (delivered.unwrap_or(*Slot::range_of(sender).start()), end)
         };
         let intervals = std::mem::take(discovered).into_iter().take(MAX_QUERY_SLOTS).map(find_interval);

@@ -25,6 +25,7 @@ mod chain_queries;
 mod connectivity;
 mod evidence;
 mod forgotten_echoes;
+pub(crate) mod legacy;
 mod membership;
 mod publishing;
 mod receiving;
@@ -88,6 +89,8 @@ struct HeldOutputs {
     /// Present if a frame is due.
     announcements: Option<Vec<Announcement>>,
     deliveries: Vec<Header>,
+    /// The delivered slots that yield no record.
+    repeat_count: u64,
     skipped_count: u64,
     answers: Vec<(MemberId, Packet)>,
 }
@@ -184,7 +187,10 @@ impl Engine {
         recovered.load_omitted_headers(storage.as_mut(), |reference| {
             reference.slot.sender == member_id || rosters.has_replaced_version(reference.slot.seq.roster_version())
         });
-        let stream = rng.random();
+        let (frontier, recorded) = (std::mem::take(&mut recovered.frontier), std::mem::take(&mut recovered.recorded));
+        let (stream, tag_size) = (rng.random(), samples.tag_size());
+        let broadcast = Broadcast::new(member_id, &rosters, samples, frontier.clone(), recorded);
+        recovered.frontier = frontier;
         let mut engine = Self {
             settings,
             limits,
@@ -216,10 +222,10 @@ impl Engine {
             allowances: Allowances::default(),
             payloads: Payloads::new(verifier),
             announcer: Announcer::new(stream),
-            subscriptions: Subscriptions::new(key.sample_secret(), samples.tag_size()),
+            subscriptions: Subscriptions::new(key.sample_secret(), tag_size),
             binder: Binder::new(rng.random()),
             publisher: Publisher::new(now, key, member_id, &recovered),
-            broadcast: Broadcast::new(member_id, roster, samples, std::mem::take(&mut recovered.frontier)),
+            broadcast: broadcast,
             requester: Requester::default(),
             responder: Responder::default(),
             queries: Queries::default(),

@@ -10,8 +10,8 @@ use crate::payloads::{Arrival, HeaderArrival};
 use crate::relay::PushAction;
 use crate::repair::Extent;
 use crate::roster::Quota;
-use crate::storage::{Origin, Record};
-use crate::types::{Class, MemberId, SendQueues, Slot};
+use crate::storage::Record;
+use crate::types::{Class, MemberId, SendQueues};
 use crate::wire::RoutedMessage;
 
 /// A sender stops at one day of its quota. Its peers allow more, since each has counted from its own start.
@@ -43,7 +43,7 @@ impl Engine {
         };
         let (header, reference) = (routed.message.header(), routed.message.header().reference());
         if class == Class::Pull {
-            self.record_unusable_response(peer, reference.slot);
+            self.record_unusable_response(peer, header);
         }
         let push_action = match class {
             _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => PushAction::Refuse,
@@ -61,6 +61,10 @@ impl Engine {
         else {
             return self.roster_sync.handle_advertisement(now, peer, version, &self.rosters);
         };
+        let origin = header.origin_slot();
+        let Some(origin_key) = self.rosters.get_signing_key(origin) else {
+            return self.roster_sync.handle_advertisement(now, peer, origin.seq.roster_version(), &self.rosters);
+        };
         let admission = match (push_action, self.broadcast.check_admission(reference, signing_key)) {
             (PushAction::Refuse, _) => Admission::Refused,
             (PushAction::Ignore, Admission::Store | Admission::HeaderOnly) => Admission::Known,
@@ -75,9 +79,6 @@ impl Engine {
             );
         }
         let should_verify = match admission {
-            _ if class == Class::Pull && self.publisher.is_repair_awaited(reference) => {
-                push_action == PushAction::Receive
-            }
             Admission::Refused => false,
             Admission::Occupied => {
                 self.add_conflicting_header(peer, header);
@@ -92,7 +93,7 @@ impl Engine {
             Admission::Store | Admission::HeaderOnly => self.is_within_quota(header),
         };
         if should_verify {
-            self.payloads.push_arrival(Arrival { peer, class, signing_key, routed });
+            self.payloads.push_arrival(Arrival { peer, class, signing_key, origin_key, routed });
             if self.payloads.is_full() {
                 self.accept_arrivals();
             }
@@ -105,8 +106,10 @@ impl Engine {
     }
 
     /// A response that this node must drop for a reason of its own counts as served.
-    fn record_unusable_response(&mut self, peer: MemberId, slot: Slot) {
-        let (now, lacks_roster) = (self.now.monotonic, self.rosters.get(slot.seq.roster_version()).is_none());
+    fn record_unusable_response(&mut self, peer: MemberId, header: &Header) {
+        let (now, slot) = (self.now.monotonic, header.slot());
+        let lacks_roster =
+            [slot, header.origin_slot()].iter().any(|slot| self.rosters.get(slot.seq.roster_version()).is_none());
         if (self.durability.is_backlogged() || lacks_roster) && !self.payloads.is_banned(now, peer) {
             self.searches.record_dropped_response(peer, slot);
         }
@@ -115,7 +118,7 @@ impl Engine {
     /// Accepts a header without its payload only for pruned history. Elsewhere it would keep this node from echoing.
     fn handle_header(&mut self, peer: MemberId, header: Header) {
         let (now, reference) = (self.now.monotonic, header.reference());
-        self.record_unusable_response(peer, reference.slot);
+        self.record_unusable_response(peer, &header);
         if self.payloads.is_banned(now, peer) || !self.broadcast.is_below_floor(reference.slot) {
             self.counters.refused_messages += 1;
             return;
@@ -175,7 +178,7 @@ impl Engine {
         }
         self.accept_header_arrivals();
         for (arrival, is_valid) in self.payloads.verify_batch(self.now.monotonic) {
-            let &Arrival { peer, class, signing_key, ref routed } = &arrival;
+            let &Arrival { peer, class, signing_key, ref routed, .. } = &arrival;
             let is_relayed = class != Class::Pull && self.relay.is_relay_of(routed);
             let is_withdrawal = class != Class::Pull && self.relay.may_withdraw(routed);
             // Such copies would replace each other in the queue, so no budget would limit their signature checks.
@@ -224,26 +227,21 @@ impl Engine {
         })
     }
 
-    fn store_arrival(&mut self, &Arrival { peer, class, signing_key, ref routed }: &Arrival) {
+    fn store_arrival(&mut self, &Arrival { peer, class, signing_key, ref routed, .. }: &Arrival) {
         let (now, message, reference) = (self.now.monotonic, &routed.message, routed.message.header().reference());
         let (slot, admission) = (reference.slot, self.broadcast.check_admission(reference, signing_key));
+        if slot.sender == self.member_id {
+            self.handle_own_message(message.header());
+        }
         let (log, roster) = (self.durability.log(), self.rosters.get(slot.seq.roster_version()));
         if self.damaged.remove(reference) {
             log.append(Record::Repair(message));
             log.request_sync();
             self.counters.repaired_messages += 1;
         }
-        self.counters.repaired_messages += u64::from(self.publisher.try_repair(log, message));
         let is_new = matches!(admission, Admission::Store | Admission::HeaderOnly);
         if let Some(roster) = roster.filter(|_| is_new) {
             if admission == Admission::Store {
-                if slot.sender == self.member_id && !self.publisher.is_from_client(reference.id) {
-                    // Any peer can replay an abandoned message. A superseded one is checked if it is delivered.
-                    if !self.broadcast.is_superseded(slot) {
-                        self.publisher.check_origin(log, slot, Some(reference.id));
-                    }
-                    log.append(Record::Origin(reference, Origin::Peer));
-                }
                 log.append(Record::Message(message));
             }
             self.broadcast.insert_header(log.storage.detach_header(message), roster, admission == Admission::Store);

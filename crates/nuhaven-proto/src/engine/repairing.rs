@@ -10,6 +10,7 @@ use super::Engine;
 use crate::broadcast::{Broadcast, Certainty, Ends, PrunedHistory};
 use crate::flow::{Allowances, Share};
 use crate::history::LogHistory;
+use crate::message::Message;
 use crate::repair::{DamagedMessages, Extent, PullLimits, PullPlan, QueryInput};
 use crate::sample::Voter;
 use crate::storage::{FinishedLookup, Found, Gap, Lookup, Purpose, Record};
@@ -111,19 +112,43 @@ impl Engine {
     }
 
     pub(super) fn handle_pull(&mut self, peer: MemberId, targets: Vec<Target>, extent: Extent) {
-        for Target { slot, id } in targets {
-            let lookup = if !self.broadcast.frontier().contains(slot) {
-                self.broadcast.find_stored(slot, id).map(Lookup::Message)
-            } else if self.is_pruned(slot) {
-                None
-            } else {
-                Some(id.map_or(Lookup::Delivery(slot), |id| Lookup::Message(MessageRef { slot, id })))
-            };
-            match lookup {
-                Some(lookup) => self.responder.queue_lookup(self.now.monotonic, &self.limits, peer, lookup, extent),
-                None => self.responder.refuse_pull(peer, slot),
+        for target in targets {
+            match self.find_source(target, extent) {
+                Some((lookup, extent)) => {
+                    self.responder.queue_lookup(self.now.monotonic, &self.limits, peer, lookup, extent)
+                }
+                None => self.responder.refuse_pull(peer, target.slot),
             }
         }
+    }
+
+    /// An original whose slot is undelivered here may be inside a carrier, which is stored or has recorded it.
+    fn find_source(&mut self, Target { slot, id }: Target, extent: Extent) -> Option<(Lookup, Extent)> {
+        if self.broadcast.frontier().contains(slot) {
+            let lookup = id.map_or(Lookup::Delivery(slot), |id| Lookup::Message(MessageRef { slot, id }));
+            return (!self.is_pruned(slot)).then_some((lookup, extent));
+        }
+        let stored = self.broadcast.find_stored(slot, id);
+        if stored.is_some() || extent != Extent::Message {
+            return Some((Lookup::Message(stored?), extent));
+        }
+        if let Some(carrier) = self.broadcast.find_stored_original(slot, id) {
+            return Some((Lookup::Message(carrier), Extent::Original));
+        }
+        let update = MessageRef { slot, id: id.unwrap_or_default() };
+        let original = match id {
+            _ if !self.broadcast.recorded().is_below_end(slot) => None,
+            Some(_) => Some(update),
+            None => self.durability.log().storage.try_look_up(Lookup::Update(update)).ok()?.get_reference(),
+        };
+        Some((Lookup::Message(original?), extent))
+    }
+
+    /// Reads an original from a stored original, a stored carrier or a record. It may read a file.
+    pub(super) fn read_original(&mut self, original: MessageRef) -> Option<Message> {
+        let stored = self.broadcast.find_stored_original(original.slot, Some(original.id));
+        let message = self.durability.log().storage.read_message(stored.unwrap_or(original))?.to_original();
+        (message.header().reference() == original).then_some(message)
     }
 
     pub(super) fn handle_refusals(&mut self, peer: MemberId, slots: Vec<Slot>) {
@@ -134,11 +159,12 @@ impl Engine {
         }
     }
 
-    /// Returns whether `reference` is damaged in the log, or may be the missing message of a slot with an honest vote.
+    /// Returns whether `reference` is damaged in the log, or may be the missing message of a slot that has an honest vote
+    /// or is expected.
     pub(super) fn is_missing(&self, MessageRef { slot, id }: MessageRef) -> bool {
         let target = find_target(&self.broadcast, &self.damaged, slot);
-        slot.index() < self.broadcast.get_ends(slot).voted
-            && target.is_some_and(|target| target.id.is_none_or(|expected| expected == id))
+        let is_target = target.is_some_and(|target| target.id.is_none_or(|expected| expected == id));
+        (is_target && slot.index() < self.broadcast.get_ends(slot).voted) || self.broadcast.is_expected(slot)
     }
 
     pub(super) fn handle_search(&mut self, peer: MemberId, SlotRanges { nonce, ranges }: SlotRanges) {
@@ -183,8 +209,9 @@ impl Engine {
         self.counters.background_reads += 1;
         if owner.purpose == Purpose::Pull {
             if let Lookup::Delivery(slot) | Lookup::Message(MessageRef { slot, .. }) = lookup {
+                let id = if let Lookup::Message(reference) = lookup { Some(reference.id) } else { None };
                 match found {
-                    Found::Nothing if self.find_damaged_slot(lookup).is_some() => {
+                    Found::Nothing if self.damaged.is_damaged(slot, id) => {
                         self.damaged.record_corrupt_slot(self.now.monotonic, slot);
                     }
                     Found::Message(_) => self.damaged.clear_corrupt_slot(slot),
@@ -197,19 +224,6 @@ impl Engine {
         self.lookups.handle_result(owner.member, lookup, found);
         self.broadcast.mark_sender_changed(owner.member);
         self.deferred_queries.entry(owner.member).and_modify(|query| query.has_results = true);
-    }
-
-    /// Returns the slot of `lookup` if it reads a delivered message that the log has reported as damaged.
-    fn find_damaged_slot(&self, lookup: Lookup) -> Option<Slot> {
-        let (slot, id) = match lookup {
-            Lookup::Delivery(slot) => (slot, None),
-            Lookup::Message(MessageRef { slot, id }) => (slot, Some(id)),
-            _ => return None,
-        };
-        let unrepairable = self.lookups.unrepairable.range(MessageRef { slot, ..MessageRef::default() }..).next();
-        let unrepairable_id = unrepairable.filter(|reference| reference.slot == slot).map(|reference| reference.id);
-        let damaged_id = self.damaged.find_target(slot).and_then(|target| target.id).or(unrepairable_id)?;
-        id.is_none_or(|id| id == damaged_id).then_some(slot)
     }
 
     pub(super) fn handle_query(&mut self, peer: MemberId, slots: Vec<Slot>) {
@@ -306,7 +320,7 @@ impl Engine {
             }
         }
         self.queries.list_pruned_tips().into_iter().for_each(|tip| self.broadcast.decide_version(tip));
-        self.lookups.take_awaiting_repair().into_iter().for_each(|sender| self.broadcast.mark_sender_changed(sender));
+        self.lookups.take_awaiting_retry().into_iter().for_each(|sender| self.broadcast.mark_sender_changed(sender));
         self.queries.remove_finished(|head| self.broadcast.frontier().contains(head));
         let mut stalls: Vec<_> = self.broadcast.list_stalls(self.get_stall_timeout()).collect();
         let last_change = stalls.iter().map(|stall| stall.changed_at).max();
@@ -317,6 +331,9 @@ impl Engine {
         let offset = self.rng.random_range(0..stalls.len().max(1));
         stalls.rotate_left(offset);
         for stall in stalls {
+            if let Some(cited) = self.broadcast.find_unlocated_citation(stall.head) {
+                self.request_later_chains(cited);
+            }
             let is_fetching = stall
                 .first_missing
                 .is_some_and(|slot| !stall.is_pruned && !self.requester.is_refused(slot, !self.searches.is_idle()));
@@ -369,12 +386,9 @@ impl Engine {
             for reference in self.damaged.take_unrepairable(&list_members()) {
                 tracing::warn!(id = %reference.id, "every member lacks a damaged message; clients read it as a gap");
                 storage.mark_unrepairable(reference);
-                self.lookups.unrepairable.insert(reference);
             }
-            // A read waits for every member, but no delivery does.
             for reference in self.damaged.take_overdue(now) {
                 storage.mark_overdue(reference);
-                self.lookups.unrepairable.insert(reference);
             }
         }
         self.requester.add_searched(self.damaged.start_retries(|slot| {
@@ -449,12 +463,12 @@ impl Engine {
     }
 
     fn skip_history(&mut self, gap: Gap) {
-        let (now, first, log) = (self.now.monotonic, gap.last.with_index(gap.first_index), self.durability.log());
+        let first = gap.last.with_index(gap.first_index);
         tracing::warn!(?first, last = ?gap.last, "skipping history that no member serves");
         if first.sender == self.member_id {
-            self.publisher.close_slots(now, &self.limits, log, first.seq, gap.last.seq, gap.last_id);
+            self.handle_own_gap(gap);
         }
-        log.append(Record::Gap(gap));
+        self.durability.log().append(Record::Gap(gap));
         self.durability.hold_outputs().skipped_count += u64::from(gap.last.end() - gap.first_index);
         self.broadcast.skip_history(gap);
     }

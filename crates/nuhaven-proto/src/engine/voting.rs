@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::{Engine, Event, VoterInput};
 use crate::broadcast::{Delivery, Permission};
 use crate::flow::Allowances;
-use crate::history::{KeyUse, LogHistory};
+use crate::history::LogHistory;
 use crate::storage::{DeliveryNotes, Purpose, Record};
 use crate::types::{MemberId, MessageId, MessageRef, SendQueues};
 use crate::votes::FrameResult;
@@ -96,8 +96,6 @@ impl Engine {
                         self.subscriptions.handle_merged_frame(voter, &merged, &mut self.binder, &mut self.broadcast)
                     }
                     (Packet::Answers(answers), Some(voter)) => {
-                        let is_voting = self.liveness.is_voting(now, peer);
-                        answers.iter().for_each(|answer| self.publisher.record_answer(now, peer, is_voting, answer));
                         self.handle_answers(voter, &answers);
                         continue;
                     }
@@ -152,7 +150,7 @@ impl Engine {
     /// Applies the rules until nothing changes, and appends the votes and deliveries to the log.
     pub(super) fn apply_rules(&mut self) {
         let (now, permission) = (self.now.monotonic, self.get_permission());
-        while self.broadcast.has_changes() || self.broadcast.finish_gap_waits() {
+        while self.broadcast.has_changes() {
             self.retry_claims();
             let (log, lookups) = (self.durability.log(), &mut self.lookups);
             self.broadcast.evaluate_changes(&mut LogHistory::new(log, lookups, Purpose::Check), permission);
@@ -161,8 +159,8 @@ impl Engine {
                 .votes
                 .drain(..)
                 .for_each(|(reference, votes)| log.append(Record::Votes(reference, votes)));
+            self.broadcast.changes.echo_floors.drain(..).for_each(|slot| log.append(Record::EchoFloor(slot)));
             for reference in self.broadcast.changes.discarded.drain(..) {
-                self.publisher.handle_discard(log, reference);
                 log.append(Record::Discard(reference));
                 log.request_sync();
             }
@@ -179,30 +177,40 @@ impl Engine {
         changes.decision_times.drain(..).for_each(|time| self.following.record_decision_time(time));
     }
 
-    fn append_delivery(&mut self, Delivery { header, is_late, key_use, own_digest, unverified_links }: Delivery) {
-        let KeyUse { original, content_key } = key_use;
-        let (delivered_at_micros, duplicate_of) = (self.now.unix_micros, original.map(|reference| reference.id));
+    fn append_delivery(&mut self, delivery: Delivery) {
+        let Delivery { header, gaps, is_repeat, is_second_id, is_late, duplicate_of, unverified_links } = delivery;
+        for gap in gaps {
+            tracing::warn!(last = ?gap.last, "skipping updates whose carriers no member serves");
+            if gap.last.sender == self.member_id {
+                self.handle_own_gap(gap);
+            }
+            self.durability.log().append(Record::UpdateGap(gap));
+        }
+        if is_second_id {
+            self.lookups.record_second_id(header.origin());
+        }
+        if header.slot().sender == self.member_id {
+            self.handle_own_delivery(&header);
+        }
+        let delivered_at_micros = self.now.unix_micros;
         let notes = DeliveryNotes {
             delivered_at_micros,
             is_late,
-            is_repeat: false,
+            is_repeat,
             duplicate_of,
             unverified_links,
-            content_key,
+            content_key: None,
         };
-        let log = self.durability.log();
-        if let Some(digest) = own_digest {
-            self.publisher.append_delivery(self.now.monotonic, &self.limits, log, &header, &notes, (original, digest));
-            self.output.events.append(&mut self.publisher.events);
-        } else {
-            log.append(Record::Delivery(&header, &notes));
-        }
-        self.durability.hold_outputs().deliveries.push(header);
+        self.durability.log().append(Record::Delivery(&header, &notes));
+        let outputs = self.durability.hold_outputs();
+        outputs.repeat_count += u64::from(is_repeat);
+        outputs.deliveries.extend((!is_repeat).then_some(header));
     }
 
+    /// Returns the original with `id` if its record is not durable yet.
     pub(super) fn find_unsynced_delivery(&self, id: MessageId) -> Option<MessageRef> {
-        let mut deliveries = self.durability.iter_held_outputs().flat_map(|outputs| &outputs.deliveries);
-        Some(deliveries.find(|header| header.id() == id)?.reference())
+        let deliveries = self.durability.iter_held_outputs().flat_map(|outputs| &outputs.deliveries);
+        deliveries.map(|header| header.origin()).find(|origin| origin.id == id)
     }
 
     /// Returns when the next frame is due, if there is anything to announce.
@@ -239,7 +247,8 @@ impl Engine {
         while let Some(mut outputs) = self.durability.poll_durable(now) {
             let announcements = outputs.take_part(|outputs| outputs.announcements.take());
             let outputs = outputs.into_inner();
-            self.announcer.delivered_count += outputs.deliveries.len() as u64 + outputs.skipped_count;
+            self.announcer.delivered_count +=
+                outputs.deliveries.len() as u64 + outputs.repeat_count + outputs.skipped_count;
             if let Some(announcements) = announcements {
                 self.announcer.send_frames(
                     now,

@@ -4,7 +4,7 @@ use super::probability::{Hypergeometric, LOG_ZERO, add_logs, bound_binomial_tail
 use super::{FaultModel, Thresholds};
 
 /// Share of all nodes that are honest but echo twice in one slot after a disk loss.
-const DOUBLE_ECHO_PERCENT: usize = 1;
+pub(super) const DOUBLE_ECHO_PERCENT: usize = 1;
 /// Share of all nodes that are honest but crash before their ready vote reaches every subscriber.
 const LOST_READY_PERCENT: usize = 2;
 
@@ -48,7 +48,7 @@ impl Bounds {
             reliable_count: honest_count - offline_count.min((node_count * LOST_READY_PERCENT).div_ceil(100)),
             honest_count,
             byzantine_count,
-            double_echo_count: (node_count * DOUBLE_ECHO_PERCENT).div_ceil(100),
+            double_echo_count: model.get_double_echo_count(),
         }
     }
 

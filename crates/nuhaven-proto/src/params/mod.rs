@@ -145,6 +145,20 @@ impl FaultModel {
         Ok(model)
     }
 
+    pub fn get_honest_count(self) -> usize {
+        self.node_count - self.byzantine_count
+    }
+
+    /// Returns how many honest nodes may echo twice in one slot, after a disk loss.
+    pub fn get_double_echo_count(self) -> usize {
+        (self.node_count * bounds::DOUBLE_ECHO_PERCENT).div_ceil(100)
+    }
+
+    /// Returns the most honest echoes that all versions of a slot but one can have.
+    pub fn get_minority_size(self) -> usize {
+        (self.get_honest_count() + self.get_double_echo_count()) / 2
+    }
+
     pub fn with_defaults(node_count: usize) -> Result<Self, ParamsError> {
         Self::new(node_count, DEFAULT_BYZANTINE_FRACTION, DEFAULT_OFFLINE_FRACTION)
     }

@@ -101,6 +101,13 @@ impl DamagedMessages {
         self.corrupt_slots.retain(|_, pulled_at| now < *pulled_at + REPAIR_TIMEOUT);
     }
 
+    /// Returns whether the delivered message in `slot`, with `id` if that is given, is damaged.
+    pub fn is_damaged(&self, slot: Slot, id: Option<MessageId>) -> bool {
+        let find_unrepairable = || Some(self.unrepairable.iter().find(|reference| reference.slot == slot)?.id);
+        let damaged_id = self.messages.get(&slot).map(|damage| damage.id).or_else(find_unrepairable);
+        damaged_id.is_some_and(|damaged_id| id.is_none_or(|id| id == damaged_id))
+    }
+
     pub fn find_target(&self, slot: Slot) -> Option<Target> {
         Some(Target { slot, id: Some(self.messages.get(&slot)?.id) })
     }

@@ -33,6 +33,8 @@ const MAX_PEER_BACKLOG: usize = 2 << 20;
 pub enum Extent {
     Message,
     Header,
+    /// The original in a carrier. Only a responder uses this.
+    Original,
 }
 
 #[derive(Default)]
@@ -181,6 +183,8 @@ impl Responder {
         let cost = limits.get_cost(message.bytes().len());
         let bytes = if number == Extent::Header as u64 {
             message.header().to_detached().bytes().clone()
+        } else if number == Extent::Original as u64 {
+            message.to_original().bytes().clone()
         } else {
             message.bytes().clone()
         };

@@ -9,7 +9,7 @@ fn list_members(member_count: u16) -> Vec<Member> {
 }
 
 /// Applies version 2, which `edit` derives from the roster of [`TestNode::new`].
-fn change_roster(node: &mut TestNode, edit: impl FnOnce(&mut RosterDraft)) {
+pub(super) fn change_roster(node: &mut TestNode, edit: impl FnOnce(&mut RosterDraft)) {
     let members = list_members(node.broadcast.roster().members.len() as u16);
     let first = SignedRoster::create_single_authority([0; 32], members, Budget::DEFAULT).unwrap();
     let second = first.create_successor([0; 32], edit).unwrap();
@@ -20,7 +20,7 @@ fn create_second_version_header(incarnation: u32, prev: Option<MessageRef>) -> H
     create_chain(Slot { sender: MemberId(1), seq: Seq::new(2, incarnation, 0) }, prev, 1, 0).remove(0)
 }
 
-fn get_own_votes(node: &TestNode, header: &Header) -> Votes {
+pub(super) fn get_own_votes(node: &TestNode, header: &Header) -> Votes {
     let votes = node.broadcast.changes.votes.iter().filter(|&&(reference, _)| reference == header.reference());
     votes.fold(Votes::NONE, |all, &(_, votes)| all | votes)
 }
@@ -36,7 +36,7 @@ fn full_window_of_an_old_version_leaves_room_in_the_current_one() {
 }
 
 #[test]
-fn copy_is_echoed_although_it_skips_its_delivered_original() {
+fn chain_is_echoed_although_it_skips_a_delivery_of_an_older_version() {
     let (mut node, original) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 1, 0));
     let voters = node.list_voters();
     node.store_headers(&original);

@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use super::count_votes;
 use crate::broadcast::Permission;
-use crate::frontier::Chain;
-use crate::history::{History, KeyUse};
-use crate::message::{Header, UpdateDigest};
+use crate::history::History;
+use crate::message::Header;
 use crate::test_support::{HeaderLog, TestNode, create_chain, create_slot};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 
@@ -36,24 +35,16 @@ impl History for SlowLog {
         HeaderLog::default().poll_delivered_id(asking_sender, slot)
     }
 
-    fn is_skipped(&mut self, _: Slot) -> bool {
-        false
+    fn poll_recorded_id(&mut self, _: MemberId, _: MessageRef) -> Poll<Option<MessageId>> {
+        Poll::Ready(None)
     }
 
     fn is_pruned(&mut self, slot: Slot) -> bool {
         HeaderLog::default().is_pruned(slot)
     }
 
-    fn poll_update_digest(&mut self, header: &Header) -> Poll<UpdateDigest> {
-        HeaderLog::default().poll_update_digest(header)
-    }
-
-    fn poll_key_use(&mut self, header: &Header) -> Poll<KeyUse> {
-        HeaderLog::default().poll_key_use(header)
-    }
-
-    fn poll_is_late(&mut self, header: &Header, newer_chains: &[Chain]) -> Poll<bool> {
-        HeaderLog::default().poll_is_late(header, newer_chains)
+    fn poll_first_copy(&mut self, _: &Header) -> Poll<Option<MessageId>> {
+        Poll::Ready(None)
     }
 }
 

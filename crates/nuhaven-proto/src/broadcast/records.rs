@@ -1,0 +1,155 @@
+//! Which updates are recorded, and what a delivery adds to the log (rules R1 to R3 and R5).
+
+use std::task::{Poll, ready};
+
+use super::Broadcast;
+use crate::history::History;
+use crate::message::Header;
+use crate::storage::Gap;
+use crate::types::{MemberId, MessageId, MessageRef, Slot};
+
+/// What the log shows about one original.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UpdateState {
+    Unrecorded,
+    /// It is at or above its chain's end, but a gap over carriers may have skipped it.
+    MaybeSkipped,
+    /// Its index is retained, and has only other ids.
+    Contradicted,
+    /// Its index is pruned or inside a gap.
+    Unretained,
+    Recorded,
+}
+
+pub struct Delivery {
+    pub header: Header,
+    /// The cited updates that a gap over carriers has skipped. These precede the record.
+    pub gaps: Vec<Gap>,
+    pub is_repeat: bool,
+    /// The log has another id at its `origin_seq`.
+    pub is_second_id: bool,
+    pub is_late: bool,
+    /// See [`History::poll_first_copy`].
+    pub duplicate_of: Option<MessageId>,
+    pub unverified_links: u64,
+}
+
+/// The masks have one bit per link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkCheck {
+    checked_links: u64,
+    /// Links whose index is not retained, or has another id.
+    pub unverified_links: u64,
+    /// The log may record the cited id later, so such a link is compared again.
+    pub has_mismatch: bool,
+    /// Every link is recorded and compared.
+    pub is_complete: bool,
+}
+
+impl Broadcast {
+    /// Decides whether the original `update` is recorded. After [`Poll::Pending`], `asking_sender` is evaluated again.
+    pub fn poll_update_state(
+        &self,
+        asking_sender: MemberId,
+        update: MessageRef,
+        history: &mut impl History,
+    ) -> Poll<UpdateState> {
+        Poll::Ready(match self.recorded.get_chain(update.slot).filter(|chain| update.slot <= chain.last) {
+            None if self.recorded.is_below_carrier_gap(update.slot) => UpdateState::MaybeSkipped,
+            None => UpdateState::Unrecorded,
+            Some(chain) if (chain.last, chain.last_id) == (update.slot, Some(update.id)) => UpdateState::Recorded,
+            Some(_) => match ready!(history.poll_recorded_id(asking_sender, update)) {
+                None => UpdateState::Unretained,
+                Some(id) if id == update.id => UpdateState::Recorded,
+                Some(_) => UpdateState::Contradicted,
+            },
+        })
+    }
+
+    /// Returns whether a decided message that cites the original in `slot` must wait. It compares no id: a quorum that has
+    /// pruned the index may have echoed a false one, which would block the members that retain it forever.
+    pub(super) fn is_awaited(&self, slot: Slot) -> bool {
+        !self.recorded.is_below_end(slot) && !self.recorded.is_below_carrier_gap(slot)
+    }
+
+    /// Returns the first update that the delivery of `header` waits for.
+    pub(super) fn find_awaited_update(&self, header: &Header) -> Option<Slot> {
+        iter_citations(header).map(|cited| cited.slot).find(|&slot| self.is_awaited(slot))
+    }
+
+    /// Compares the links that are recorded.
+    pub(super) fn check_links(&self, check: &mut LinkCheck, header: &Header, history: &mut impl History) {
+        (check.is_complete, check.has_mismatch) = (true, false);
+        for (index, link) in header.links().enumerate() {
+            if check.checked_links >> index & 1 == 1 {
+                continue;
+            }
+            let state = match self.poll_update_state(header.slot().sender, link, history) {
+                Poll::Pending | Poll::Ready(UpdateState::Unrecorded) => {
+                    check.is_complete = false;
+                    continue;
+                }
+                Poll::Ready(state) => state,
+            };
+            // The end of a chain keeps its id when it is pruned or skipped.
+            let is_last = self.recorded.get_end(link.slot) == link.slot.end();
+            let is_verified = state == UpdateState::Recorded && !(is_last && history.is_pruned(link.slot));
+            check.unverified_links = check.unverified_links & !(1 << index) | u64::from(!is_verified) << index;
+            check.has_mismatch |= state == UpdateState::Contradicted;
+            check.checked_links |=
+                u64::from(!matches!(state, UpdateState::Contradicted | UpdateState::MaybeSkipped)) << index;
+        }
+    }
+
+    /// Applies the delivery of `header`, whose citations are recorded, to the recorded updates.
+    pub(super) fn poll_record(
+        &mut self,
+        header: &Header,
+        unverified_links: u64,
+        history: &mut impl History,
+    ) -> Poll<Delivery> {
+        let origin = header.origin();
+        let state = ready!(self.poll_update_state(origin.slot.sender, origin, history));
+        let is_repeat = matches!(state, UpdateState::Recorded | UpdateState::Unretained);
+        let duplicate_of =
+            if header.is_format_1() && !is_repeat { ready!(history.poll_first_copy(header)) } else { None };
+        let is_below_latest =
+            self.recorded.get_chains(origin.slot.sender).last().is_some_and(|chain| origin.slot < chain.last);
+        let mut gaps = Vec::new();
+        for cited in iter_citations(header).filter(|_| !is_repeat) {
+            let first_index = self.recorded.get_end(cited.slot);
+            if first_index <= cited.slot.index() {
+                let gap = Gap { first_index, last: cited.slot, last_id: None };
+                self.recorded.record_update_gap(gap);
+                gaps.push(gap);
+            }
+        }
+        self.recorded.record_delivery(header);
+        Poll::Ready(Delivery {
+            header: header.clone(),
+            gaps,
+            is_repeat,
+            is_second_id: state == UpdateState::Contradicted,
+            is_late: is_below_latest && !is_repeat && duplicate_of.is_none(),
+            duplicate_of,
+            unverified_links,
+        })
+    }
+
+    /// Returns the id in the delivered `slot`, or `None` if it is pruned.
+    pub(super) fn poll_delivered_id(
+        &self,
+        asking_sender: MemberId,
+        slot: Slot,
+        history: &mut impl History,
+    ) -> Poll<Option<MessageId>> {
+        match self.frontier.get_chain(slot) {
+            Some(chain) if chain.last == slot => Poll::Ready(chain.last_id),
+            _ => history.poll_delivered_id(asking_sender, slot),
+        }
+    }
+}
+
+fn iter_citations(header: &Header) -> impl Iterator<Item = MessageRef> + '_ {
+    header.prior().into_iter().chain(header.links())
+}
