@@ -3,7 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::storage::{Record, Storage};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::storage::{EntryKey, Record, Recovered, Storage};
 
 /// With more unsynced data the node takes no payloads, which bounds the memory that waits for a slow or failed disk.
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
@@ -48,6 +51,31 @@ pub struct Durability<T> {
     min_sync_time: Option<Duration>,
 }
 
+/// The owners of the log's entries and blobs. The numbers are stored.
+#[derive(Clone, Copy)]
+pub enum EntryKind {
+    Sender = 0,
+    /// An update in the outbox. Its blob is the payload.
+    Update = 1,
+    /// A blob with a second copy of that payload.
+    Mirror = 2,
+    /// This node's promise to one member.
+    Promise = 3,
+}
+
+impl EntryKind {
+    pub fn to_key(self, number: u64) -> EntryKey {
+        EntryKey { kind: self as u8, number }
+    }
+
+    /// Yields the number and the value of each recovered entry of this kind, in ascending order.
+    pub fn decode_entries<T: DeserializeOwned>(self, recovered: &Recovered) -> impl Iterator<Item = (u64, T)> {
+        recovered.entries.range(self.to_key(0)..=self.to_key(u64::MAX)).map(|(key, value)| {
+            (key.number, postcard::from_bytes(value).expect("the log returns only intact entries of its own format"))
+        })
+    }
+}
+
 /// The write side of the log.
 pub struct Log {
     pub storage: Box<dyn Storage>,
@@ -58,18 +86,19 @@ pub struct Log {
 
 impl Log {
     pub fn append(&mut self, record: Record<'_>) {
-        if let Record::Message(message)
-        | Record::Mirror(message)
-        | Record::Displaced(message)
-        | Record::Repair(message) = record
-        {
-            self.message_bytes += message.bytes().len();
-            self.is_sync_requested |= self.message_bytes >= MAX_BATCH_BYTES;
-        }
-        if let Record::Blob(_, Some(value)) = record {
-            self.message_bytes += value.len();
-        }
+        self.message_bytes += match record {
+            Record::Message(message) | Record::Repair(message) => message.bytes().len(),
+            Record::Blob(_, Some(value)) => value.len(),
+            _ => 0,
+        };
+        self.is_sync_requested |= self.message_bytes >= MAX_BATCH_BYTES;
         self.storage.append(record);
+    }
+
+    /// Returns the batch that makes the entry durable.
+    pub fn set_entry(&mut self, key: EntryKey, value: &impl Serialize) -> u64 {
+        self.append(Record::Entry(key, Some(&postcard::to_allocvec(value).expect("every length is known"))));
+        self.request_sync()
     }
 
     /// Returns the number of the batch that makes all records so far durable.

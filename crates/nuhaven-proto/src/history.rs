@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
 use crate::durability::Log;
-pub use crate::engine::legacy::{is_same_request_time, is_signed_again};
 use crate::member_table::MemberTable;
 use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
 use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage};

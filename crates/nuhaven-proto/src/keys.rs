@@ -91,6 +91,11 @@ impl NodeKey {
     }
 }
 
+/// Verifies one Ed25519 signature under ZIP 215.
+pub fn verify_signature(signing_key: [u8; 32], bytes: &[u8], signature: [u8; 64]) -> bool {
+    ed25519_zebra::VerificationKey::try_from(signing_key).is_ok_and(|key| key.verify(&signature.into(), bytes).is_ok())
+}
+
 /// An offline Ed25519 key that signs rosters.
 #[derive(Clone)]
 pub struct AuthorityKey {
@@ -127,7 +132,7 @@ pub struct AuthorityPublicKey(pub [u8; 32]);
 
 impl AuthorityPublicKey {
     pub fn verify_signature(&self, bytes: &[u8], signature: [u8; 64]) -> bool {
-        ed25519_zebra::VerificationKey::try_from(self.0).and_then(|key| key.verify(&signature.into(), bytes)).is_ok()
+        verify_signature(self.0, bytes, signature)
     }
 }
 

@@ -8,6 +8,7 @@ pub mod config;
 mod cpu_features;
 mod durability;
 pub mod engine;
+mod fence;
 mod flow;
 pub mod frontier;
 mod history;
@@ -23,6 +24,7 @@ mod relay;
 mod repair;
 pub mod roster;
 pub mod sample;
+mod stability;
 pub mod storage;
 mod sync;
 #[cfg(test)]

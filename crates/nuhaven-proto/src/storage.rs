@@ -307,17 +307,21 @@ pub struct UnsavedUpdate {
     pub failure: Option<FailureCause>,
 }
 
-/// Why a node has stopped sending a signed update.
+/// Why a node does not send an accepted update. Log formats 3 to 5 store the first four.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum FailureCause {
-    #[error("every copy of the message on this node's disk was unreadable")]
+    #[error("every copy of it, or of an earlier signed update, on this node's disk was unreadable")]
     Damaged,
-    #[error("it cites message {0}, which the other members cannot deliver")]
+    #[error("it or an earlier signed update depends on message {0}, which the other members cannot deliver")]
     LostLink(MessageId),
     #[error("the history that would show whether it was delivered is pruned")]
     UnknownOutcome,
-    #[error("this member has signed messages with another data directory, and they may be newer")]
+    #[error("this member has used another data directory, whose updates may be newer")]
     Overtaken,
+    #[error("link {0} is not delivered at this node")]
+    UnknownLink(MessageId),
+    #[error("the idempotency key belongs to message {0}, which has other content")]
+    KeyReused(MessageId),
 }
 
 /// The idempotency key of a delivered message of this node.

@@ -397,15 +397,6 @@ impl Broadcast {
         self.frontier.contains(slot) || self.get_chain(slot).is_some_and(is_signed)
     }
 
-    /// Lists the undelivered versions of `sender` that have a verified header or a vote of this node, in ascending order.
-    pub fn list_signed(&self, sender: MemberId) -> impl DoubleEndedIterator<Item = MessageRef> + '_ {
-        self.chains[sender].iter().flat_map(|chain| {
-            let is_signed = |version: &Version| version.is_signed || !version.votes.is_empty();
-            let positions = (0..chain.versions.len()).filter(move |&position| is_signed(&chain.versions[position]));
-            positions.map(|position| chain.get_reference(position))
-        })
-    }
-
     /// Returns the header of an undelivered version, if it is in memory.
     pub fn get_header(&self, reference: MessageRef) -> Option<&Header> {
         Some(&self.get_version(reference)?.details.as_ref()?.header)

@@ -297,12 +297,6 @@ impl Broadcast {
         self.chains.values().flatten().filter_map(Chain::get_last_delivered_elsewhere)
     }
 
-    /// Lists the last undelivered slot with an honest commit vote in each chain of `sender`.
-    pub fn list_committed_tips(&self, sender: crate::types::MemberId) -> impl Iterator<Item = Slot> + '_ {
-        let behind = self.chains[sender].iter().filter(|chain| chain.ends.committed > chain.next_index);
-        behind.map(|chain| chain.first.with_index(chain.ends.committed - 1))
-    }
-
     /// Returns the longest time for which a chain has awaited a missing message with an honest commit vote, or any
     /// message that is delivered elsewhere.
     pub fn compute_missing_time(&self) -> Duration {

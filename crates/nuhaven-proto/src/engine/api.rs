@@ -7,11 +7,11 @@ use serde::Serialize;
 
 use super::Engine;
 pub use crate::config::Settings;
-use crate::message::{Header, MessageError};
+use crate::message::Header;
+pub use crate::publisher::api::*;
 use crate::roster::{Roster, RosterFork};
-pub use crate::storage::FailureCause;
 pub use crate::sync::Mode;
-use crate::types::{Class, KeyHash, MemberId, MessageId, MessageRef, Now, SendQueues, Transmit};
+use crate::types::{Class, MemberId, MessageId, Now, SendQueues, Transmit};
 
 /// The network side of a node. [`Engine`] implements it; the harness wraps an engine to alter its traffic.
 ///
@@ -39,12 +39,10 @@ pub struct Output {
 
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// The delivery record of this message is durable. Events are in log order.
+    /// The record that this slot yields is durable. Events are in log order.
     Delivered(Header),
-    /// A pending message of this node can no longer be echoed or is a duplicate, and `new` carries its idempotency key.
-    Replaced { old: MessageId, new: Published },
-    /// This node has stopped sending a pending message.
-    Failed(FailedUpdate),
+    /// An update in the outbox has a new state.
+    UpdateChanged(UpdateStatus),
     /// The current roster changed. The transport must open sessions with its active members only.
     RosterChanged(Arc<Roster>),
 }
@@ -55,91 +53,6 @@ pub enum StartError {
     NotAMember(u16),
     #[error("roster_file is on another branch than the log ({0}); to use that branch, empty the data directory")]
     OtherBranch(crate::roster::RosterError),
-}
-
-/// An accepted publish request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Published {
-    pub reference: MessageRef,
-    /// Nothing may be confirmed to the client until `Engine::durable_batch` reaches this number.
-    pub batch: u64,
-    pub state: PublishState,
-}
-
-/// A signed update that this node never sends or signs again on its own.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FailedUpdate {
-    pub reference: MessageRef,
-    pub key_hash: KeyHash,
-    /// `None` if the message was unreadable at start-up.
-    pub header: Option<Header>,
-    pub cause: FailureCause,
-    /// The failure must not be reported until `Engine::durable_batch` reaches this number.
-    pub batch: u64,
-}
-
-/// What a client may be told about a message of this node. Every message is saved at its [`Event::Delivered`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PublishState {
-    Pending,
-    /// Undelivered and supplied by a peer. It may have been confirmed as saved before a disk loss, so a client gets
-    /// [`PublishError::Recovering`] instead of "pending".
-    Restored,
-    Saved,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PublishError {
-    #[error(transparent)]
-    Invalid(#[from] MessageError),
-    #[error("the node is recovering and signs nothing until it has caught up")]
-    Recovering,
-    #[error("this member is revoked, or its key is replaced, in roster version {0}")]
-    Revoked(u16),
-    #[error("this member's key has signed two messages for one slot; the authorities must rotate the key")]
-    Equivocated,
-    #[error("link {0} is not delivered at this node")]
-    UnknownLink(MessageId),
-    #[error("the idempotency key belongs to message {0}, which has other content")]
-    KeyReused(MessageId),
-    #[error(
-        "the idempotency key has expired, but by the timestamps the members would take this update for a copy of \
-         message {0}; use another key"
-    )]
-    KeyRemembered(MessageId),
-    #[error("the idempotency key belongs to message {0}, which is damaged on disk, so its content cannot be compared")]
-    Damaged(MessageId),
-    #[error("{0}")]
-    Unreadable(String),
-    #[error(
-        "the idempotency key belongs to message {id}, which this node has fetched from its peers, and link \
-         {unknown_link} is unknown, so the node cannot tell whether that message is this update; compare them, or cite \
-         the outbox_id or the delivered id"
-    )]
-    UnverifiableRetry { id: MessageId, unknown_link: MessageId },
-    #[error(
-        "this member has used a whole day of its quota of {messages_per_second} messages/s and {bytes_per_second} bytes/s"
-    )]
-    QuotaExceeded { messages_per_second: u32, bytes_per_second: u64, retry_after: Duration },
-    #[error(
-        "the outbox holds {message_count} messages and {byte_count} bytes; its limits are {max_messages} and {max_bytes}"
-    )]
-    OutboxFull { message_count: usize, byte_count: usize, max_messages: usize, max_bytes: usize },
-    #[error("the node is overloaded and its send window is full, so its outbox grows only at the default quota")]
-    Overloaded,
-    #[error(
-        "the idempotency keys of this node's updates fill their share of retention.max_size_mib; raise it, lower \
-         retention.max_age_hours, or wait until keys expire"
-    )]
-    KeysFull,
-}
-
-/// The updates from `first_number` were queued after the processes of all incarnations up to `last_incarnation` had ended.
-/// No message of those can therefore make them outdated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct QueueHorizon {
-    pub first_number: u64,
-    pub last_incarnation: crate::types::Seq,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,7 +114,7 @@ impl Problem {
             Self::NoQuorum { .. } => "no_quorum",
             Self::RosterFork(_) => "roster_fork",
             Self::CannotSign(PublishError::Equivocated) => "equivocated",
-            Self::CannotSign(PublishError::KeysFull) => "keys_full",
+            Self::CannotSign(PublishError::Fenced) => "fenced",
             Self::CannotSign(_) => "revoked",
             Self::WindowExhausted => "window_exhausted",
             Self::OutboxStalled(_) => "outbox_stalled",
@@ -214,6 +127,7 @@ impl Problem {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Counters {
     pub published_messages: u64,
+    pub carried_messages: u64,
     pub delivered_messages: u64,
     pub delivered_payload_bytes: u64,
     pub pushed_messages: u64,
@@ -235,6 +149,8 @@ pub struct Counters {
     pub vote_frames: u64,
     pub frame_requests: u64,
     pub vote_queries: u64,
+    pub stability_queries: u64,
+    pub fence_requests: u64,
     pub probes: u64,
     pub following_starts: u64,
 }

@@ -3,23 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rand::seq::{IndexedRandom, SliceRandom};
-
 use super::{Engine, NodeState};
 use crate::broadcast::{Broadcast, Permission};
 use crate::flow::Allowances;
 use crate::message::Header;
-use crate::publisher::{HOLDER_TIMEOUT, Publisher};
 use crate::repair::Queries;
 use crate::sample::Voter;
 use crate::sync::{Progress, Recovery};
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Packet, Probe, ProbeReply, StreamKind, Target};
 
-/// The slots of other senders that are requested from one member on its word alone.
+/// The slots that are requested from one member on its word alone.
 pub(super) const MAX_HINTS_PER_MEMBER: usize = 64;
-/// The members that are asked at once for one of this node's own lost chains.
-pub(super) const OWN_CHAIN_SOURCE_COUNT: usize = 4;
 
 impl Engine {
     pub(super) fn handle_probe(&mut self, peer: MemberId, probe: &Probe) {
@@ -29,15 +24,12 @@ impl Engine {
             self.liveness.request_probes(self.broadcast.samples().get_voter(peer).map(|voter| voter.member));
             self.relay.handle_peer_return(now, peer);
         }
-        let latest = self.broadcast.list_signed(peer).next_back().filter(|_| probe.is_recovering);
-        let latest_header = latest.and_then(|reference| Some(self.broadcast.get_header(reference)?.bytes().clone()));
         let reply = ProbeReply {
             nonce: probe.nonce,
             roster: self.get_roster_summary(),
             position: self.announcer.renew_subscription(now, peer),
             is_voting: self.get_permission() == Permission::All,
             evidence_digest: self.broadcast.evidence().digest(),
-            latest_header,
         };
         self.send_reply(peer, &Packet::ProbeReply(reply));
     }
@@ -69,23 +61,6 @@ impl Engine {
             self.relay.handle_peer_return(now, peer);
         }
         self.compare_evidence(peer, reply.evidence_digest);
-        if let Some(header) = reply.latest_header.and_then(|bytes| Header::decode(bytes).ok()) {
-            self.handle_own_header(peer, &header);
-        }
-    }
-
-    fn handle_own_header(&mut self, peer: MemberId, header: &Header) {
-        let slot = header.slot();
-        let is_new =
-            |recovery: &Recovery| !recovery.list_own_tips().any(|(tip, _)| tip.chain() == slot.chain() && tip >= slot);
-        if slot.sender == self.member_id
-            && self.recovery.as_ref().is_some_and(is_new)
-            && self.verify_header(peer, header)
-            && let Some(recovery) = &mut self.recovery
-        {
-            self.publisher.record_own_slot(&self.rosters, slot);
-            recovery.record_own_tip(slot, peer);
-        }
     }
 
     /// Verifies one header outside the batch, at the expense of `peer`.
@@ -120,13 +95,10 @@ impl Engine {
         }
         *(if self.state() == NodeState::Ready { &mut self.timers.ready_at } else { &mut self.timers.degraded_at }) =
             now;
-        if self.liveness.voting_count() < self.get_required_voter_count() {
-            self.publisher.record_missing_quorum(now);
-        }
         let (members, nonce) =
             self.liveness.poll_probes(now, self.member_id, self.broadcast.samples(), self.following.is_following());
         let (roster, stream) = (self.get_roster_summary(), self.announcer.stream());
-        let probe = Packet::Probe(Probe { nonce, roster, stream, is_recovering: self.recovery.is_some() });
+        let probe = Packet::Probe(Probe { nonce, roster, stream });
         self.counters.probes += members.len() as u64;
         members.into_iter().for_each(|member| self.send_packet(member, &probe));
     }
@@ -224,7 +196,6 @@ impl Engine {
             return self.broadcast.set_unrecovered_senders(senders);
         }
         self.load_voted_own_messages();
-        self.update_reported_slots();
         let (now, (_, answer_count, has_stragglers)) = (self.now.monotonic, self.count_answers());
         let (Some(mut recovery), broadcast) = (self.recovery.take(), &self.broadcast) else { return };
         let is_pending = |target| is_delivery_awaited(broadcast, &self.queries, self.member_id, target);
@@ -250,14 +221,9 @@ impl Engine {
         self.broadcast.set_unrecovered_senders(unrecovered.map(|slot| slot.sender).collect());
         recovery.final_batch = recovery.final_batch.filter(|_| is_complete);
         if is_complete && recovery.final_batch.is_none() {
-            let hints = self.list_hints(None, recovery.list_own_tips().collect());
+            let hints = self.list_hints(None);
             if self.poll_hints(&mut recovery, true, hints) {
-                if !self.awaits_committed_messages(&mut recovery) && !self.awaits_claimed_commits(&mut recovery) {
-                    self.run_publisher(Publisher::restore_from_peers);
-                    recovery.final_batch = Some(self.durability.log().request_sync());
-                } else if !std::mem::replace(&mut recovery.may_vote, true) {
-                    self.broadcast.mark_all_changed();
-                }
+                recovery.final_batch = Some(self.durability.log().request_sync());
             }
         }
         is_complete &= recovery.final_batch.is_some_and(|batch| batch <= self.durability.last_durable());
@@ -266,65 +232,9 @@ impl Engine {
             return;
         }
         tracing::info!(delivered_messages = self.counters.delivered_messages, "recovery is complete");
-        self.confirmation.may_lack_own_deliveries = false;
-        self.run_publisher(Publisher::repair_outbox);
         self.broadcast.mark_all_changed();
         // A first publish then needs no handshake.
         self.liveness.request_probes(self.relay.list_usual_roots());
-    }
-
-    fn update_reported_slots(&mut self) {
-        let own_claims = self.binder.list_claims().filter(|(_, chain, _)| chain.sender == self.member_id);
-        let reports = own_claims.filter_map(|(_, chain, ends)| Some(chain.with_index(ends.delivered.checked_sub(1)?)));
-        let first_pending =
-            self.publisher.iter_sendable_headers().find(|header| self.publisher.is_from_client(header.id()));
-        self.broadcast.set_reported_slots(reports, first_pending);
-    }
-
-    /// Returns whether an own message with an honest commit vote is missing from the outbox, and may still be delivered
-    /// or fetched. Another data directory may have confirmed it as saved, so the next update must follow it.
-    /// Honest members release such a message only if it is superseded. Otherwise failed pulls end the wait only after
-    /// [`HOLDER_TIMEOUT`], because every copy may be destroyed or held by revoked members.
-    fn awaits_committed_messages(&self, recovery: &mut Recovery) -> bool {
-        let (broadcast, frontier) = (&self.broadcast, self.broadcast.frontier());
-        let tips = recovery.committed_tips.get_or_insert_with(|| {
-            let is_pending = |tip| self.publisher.iter_sendable_headers().any(|header| header.slot() == tip);
-            broadcast.list_committed_tips(self.member_id).filter(|&tip| !is_pending(tip)).collect()
-        });
-        let now = self.now.monotonic;
-        let has_unavailable = tips.iter().any(|&tip| broadcast.awaits_unavailable_message(tip));
-        recovery.unavailable_since = has_unavailable.then(|| recovery.unavailable_since.unwrap_or(now));
-        let is_overdue = recovery.unavailable_since.is_some_and(|since| now >= since + HOLDER_TIMEOUT);
-        tips.iter().any(|&tip| {
-            let mut slots = (frontier.get_next_index(tip)..tip.end()).map(|index| tip.with_index(index));
-            is_delivery_awaited(broadcast, &self.queries, self.member_id, tip)
-                || (slots.any(|slot| broadcast.find_target(slot).is_some())
-                    && !((is_overdue || broadcast.is_superseded(tip)) && broadcast.awaits_unavailable_message(tip)))
-        })
-    }
-
-    /// Returns whether the quorum that has answered needs members that claim a commit vote for a missing own message,
-    /// too few to include an honest one. The others that have committed it may be unreachable or deny it. A liar gains
-    /// nothing by such a claim, because it could withhold its answer instead.
-    fn awaits_claimed_commits(&self, recovery: &mut Recovery) -> bool {
-        let (broadcast, now) = (&self.broadcast, self.now.monotonic);
-        let claims = self.binder.list_claims().filter(|&(_, chain, ends)| {
-            let first_index = broadcast.frontier().get_next_index(chain).max(broadcast.get_ends(chain).committed);
-            chain.sender == self.member_id
-                && !broadcast.is_superseded(chain)
-                && (first_index..ends.committed).any(|index| broadcast.find_target(chain.with_index(index)).is_some())
-        });
-        let claimants = BTreeSet::from_iter(claims.map(|(member, ..)| member));
-        let is_counted = |voter: &&Voter| self.has_all_votes(**voter) && !claimants.contains(&voter.member);
-        let answer_count = broadcast.samples().voters().iter().filter(is_counted).count();
-        let lacks_quorum =
-            !claimants.is_empty() && answer_count < broadcast.samples().current().thresholds.commit_threshold.into();
-        recovery.claimed_since = lacks_quorum.then(|| recovery.claimed_since.unwrap_or(now));
-        let is_waiting = recovery.claimed_since.is_some_and(|since| now < since + HOLDER_TIMEOUT);
-        if is_waiting {
-            recovery.repeat_hints();
-        }
-        is_waiting
     }
 
     fn find_chains_awaiting_pruned(&self) -> BTreeSet<Slot> {
@@ -345,90 +255,29 @@ impl Engine {
         recovery.poll_hints(self.now.monotonic, response_time, hints).map(|hints| self.pull_hints(hints)).is_none()
     }
 
-    /// Returns whether a quorum has sent its reports since the last outage, and this node has delivered the own messages
-    /// that they name. Their holders may have pruned those, and would then take a copy for a new update.
+    /// Returns whether this node has delivered the own messages that an honest member has reported.
     pub(super) fn has_own_deliveries(&self) -> bool {
-        let samples = self.broadcast.samples();
-        let is_current = |voter: &&Voter| {
-            voter.member == self.member_id
-                || (self.confirmation.has_answer(voter.member)
-                    && self.subscriptions.is_current(**voter)
-                    && !self.binder.has_dropped_commits(**voter))
-        };
-        let current_count = samples.voters().iter().filter(is_current).count() as u16;
-        let has_quorum = current_count >= samples.current().thresholds.commit_threshold
-            || (self.following.is_following() && 3 * current_count > 2 * samples.committee().sample_size);
         let mut own_targets = self.broadcast.list_delivered_elsewhere().filter(|slot| slot.sender == self.member_id);
-        self.confirmation.is_confirmed()
-            && has_quorum
-            && !own_targets.any(|target| is_delivery_awaited(&self.broadcast, &self.queries, self.member_id, target))
+        !own_targets.any(|target| is_delivery_awaited(&self.broadcast, &self.queries, self.member_id, target))
     }
 
-    /// Lists the messages that single members have delivered, and this node's own that single members hold.
-    fn list_hints(
-        &mut self,
-        only_member: Option<MemberId>,
-        mut own_tips: Vec<(Slot, MemberId)>,
-    ) -> BTreeMap<MemberId, Vec<Slot>> {
+    /// Lists the messages that single members have delivered.
+    fn list_hints(&self, only_member: Option<MemberId>) -> BTreeMap<MemberId, Vec<Slot>> {
         let (broadcast, mut hints) = (&self.broadcast, BTreeMap::<_, Vec<_>>::new());
-        let mut add_hints = |member, first_index: u32, last: Slot, limit: usize| {
-            let slots = (first_index..=last.index()).take(16 * MAX_PULL_TARGETS).map(|index| last.with_index(index));
-            let room = limit.saturating_sub(hints.get(&member).map_or(0, Vec::len));
-            slots
-                .filter(|&slot| broadcast.find_target(slot).is_some())
-                .take(room)
-                .for_each(|slot| hints.entry(member).or_default().push(slot));
-        };
-        for (member, chain, ends) in
-            self.binder.list_claims().filter(|&(member, ..)| only_member.is_none_or(|only| only == member))
-        {
-            if chain.sender == self.member_id && ends.voted > 0 {
-                own_tips.push((chain.with_index(ends.voted - 1), member));
-            } else if ends.delivered > 0 {
-                add_hints(
-                    member,
-                    broadcast.frontier().get_next_index(chain).max(broadcast.get_ends(chain).voted),
-                    chain.with_index(ends.delivered - 1),
-                    MAX_HINTS_PER_MEMBER,
-                );
-            }
+        let is_listed = |member| member != self.member_id && only_member.is_none_or(|only| only == member);
+        for (member, chain, ends) in self.binder.list_claims().filter(|&(member, ..)| is_listed(member)) {
+            let first_index = broadcast.frontier().get_next_index(chain).max(broadcast.get_ends(chain).voted);
+            let slots = (first_index..ends.delivered).take(16 * MAX_PULL_TARGETS).map(|index| chain.with_index(index));
+            let room = MAX_HINTS_PER_MEMBER.saturating_sub(hints.get(&member).map_or(0, Vec::len));
+            let missing = slots.filter(|&slot| broadcast.find_target(slot).is_some()).take(room);
+            missing.for_each(|slot| hints.entry(member).or_default().push(slot));
         }
-        // The log's votes show own messages that are damaged, and `prev` shows earlier incarnations.
-        for reference in broadcast.list_signed(self.member_id).filter(|_| only_member.is_none()) {
-            let prev = broadcast.get_header(reference).and_then(Header::prev).filter(|_| reference.slot.index() == 0);
-            let holders: Vec<_> = own_tips
-                .iter()
-                .filter(|(tip, _)| prev.is_some() && tip.chain() == reference.slot.chain())
-                .map(|&(_, holder)| holder)
-                .collect();
-            let voters =
-                broadcast.samples().voters().sample(&mut self.rng, OWN_CHAIN_SOURCE_COUNT).map(|voter| voter.member);
-            if let Some(tip) =
-                prev.map(|prev| prev.slot).or((!broadcast.is_stored(reference)).then_some(reference.slot))
-            {
-                own_tips.extend(holders.into_iter().chain(voters).map(|member| (tip, member)));
-            }
-        }
-        own_tips.shuffle(&mut self.rng);
-        own_tips.sort_by_key(|&(tip, _)| tip);
-        for &(tip, member) in own_tips
-            .chunk_by(|first, second| first.0 == second.0)
-            .flat_map(|tips| tips.iter().take(OWN_CHAIN_SOURCE_COUNT))
-        {
-            add_hints(member, broadcast.frontier().get_next_index(tip), tip, MAX_PULL_TARGETS);
-        }
-        for (prev, members) in broadcast.list_reported_prevs(OWN_CHAIN_SOURCE_COUNT) {
-            for member in members.into_iter().filter(|_| only_member.is_none()) {
-                add_hints(member, broadcast.frontier().get_next_index(prev), prev, MAX_PULL_TARGETS);
-            }
-        }
-        hints.remove(&self.member_id);
         hints
     }
 
     /// For a member that was unreachable during the recovery.
     pub(super) fn pull_hints_of(&mut self, member: MemberId) {
-        let hints = self.list_hints(Some(member), Vec::new());
+        let hints = self.list_hints(Some(member));
         self.pull_hints(hints);
     }
 

@@ -232,6 +232,9 @@ impl Engine {
         self.voter_inputs.retain(|&(member, _)| has_same_key(member));
         // Only a stall under this roster shows that an older one has too few members left.
         self.timers.degraded_at = self.now.monotonic;
+        self.stability.clear();
+        self.proposer.set_roster(&roster);
+        self.run_publisher(|publisher, context| publisher.handle_roster_change(context));
         self.binder.remove_obsolete(&self.broadcast, self.broadcast.samples());
         self.binder.mark_all_changed();
         self.relay.set_roster(&roster, self.limits);

@@ -2,7 +2,9 @@
 //!
 //! | Component | Job |
 //! |---|---|
-//! | `publisher` | Signs this node's messages and releases them within its send window |
+//! | `publisher` | Keeps this node's updates, signs each once, and carries it until it is stable |
+//! | `fence` | This node's requests for a new term, and its promises to others |
+//! | `stability` | Which slots and updates most members have delivered |
 //! | `relay` | Pushes messages along the trees, in the fair order of `flow` |
 //! | `payloads` | Verifies arrivals in batches |
 //! | `broadcast` | Votes, decides and delivers |
@@ -14,6 +16,7 @@
 //! | Module | Routes |
 //! |---|---|
 //! | `publishing` | A client's message to the relays |
+//! | `fencing`, `stability_queries` | The requests and replies of those two components |
 //! | `receiving` | An arrival to the log, the relay and the rules |
 //! | `voting` | Frames to the rules, and their votes and deliveries to the log and out |
 //! | `repairing`, `chain_queries` | What is missing to requests, and requests to replies |
@@ -24,12 +27,13 @@ mod api;
 mod chain_queries;
 mod connectivity;
 mod evidence;
+mod fencing;
 mod forgotten_echoes;
-pub(crate) mod legacy;
 mod membership;
 mod publishing;
 mod receiving;
 mod repairing;
+mod stability_queries;
 mod status;
 mod voting;
 
@@ -44,6 +48,7 @@ use rand_chacha::ChaCha12Rng;
 use crate::broadcast::{Announcement, Broadcast};
 use crate::config::Limits;
 use crate::durability::Durability;
+use crate::fence::{Acceptor, Proposer};
 use crate::flow::{Allowances, Pacer, Timer, Usage};
 use crate::history::Lookups;
 use crate::keys::NodeKey;
@@ -54,6 +59,7 @@ use crate::relay::Relay;
 use crate::repair::{DamagedMessages, Extent, Queries, Requester, Responder, Searches};
 use crate::roster::{RosterHistory, RosterLog, RosterSync};
 use crate::sample::Samples;
+use crate::stability::Stability;
 use crate::storage::{Record, Recovered, Storage};
 use crate::sync::{Following, Liveness, Recovery, RosterConfirmation, TransitDelays};
 use crate::types::{Class, MemberId, Now, SendQueues, Transmit};
@@ -110,6 +116,7 @@ struct Timers {
     chain_query: Timer,
     cleanup: Timer,
     evidence_request: Timer,
+    fence_pull: Timer,
     maintained_at: Duration,
     counted_at: Duration,
     /// The last vote, delivery or arrival.
@@ -145,6 +152,9 @@ pub struct Engine {
     durability: Durability<HeldOutputs>,
     lookups: Lookups,
     publisher: Publisher,
+    proposer: Proposer,
+    acceptor: Acceptor,
+    stability: Stability,
     relay: Relay,
     usage: Usage,
     /// Counts the rerouted copies of messages that this node held already.
@@ -189,8 +199,7 @@ impl Engine {
         });
         let (frontier, recorded) = (std::mem::take(&mut recovered.frontier), std::mem::take(&mut recovered.recorded));
         let (stream, tag_size) = (rng.random(), samples.tag_size());
-        let broadcast = Broadcast::new(member_id, &rosters, samples, frontier.clone(), recorded);
-        recovered.frontier = frontier;
+        let broadcast = Broadcast::new(member_id, &rosters, samples, frontier, recorded);
         let mut engine = Self {
             settings,
             limits,
@@ -224,8 +233,11 @@ impl Engine {
             announcer: Announcer::new(stream),
             subscriptions: Subscriptions::new(key.sample_secret(), tag_size),
             binder: Binder::new(rng.random()),
-            publisher: Publisher::new(now, key, member_id, &recovered),
-            broadcast: broadcast,
+            publisher: Publisher::new(now.monotonic, key, member_id),
+            proposer: Proposer::default(),
+            acceptor: Acceptor::new(&recovered),
+            stability: Stability::default(),
+            broadcast,
             requester: Requester::default(),
             responder: Responder::default(),
             queries: Queries::default(),
@@ -255,7 +267,7 @@ impl Engine {
         let invalid_references = self.remove_replaced_signatures(&mut recovered);
         let (broadcast, log) = (&mut self.broadcast, self.durability.log());
         broadcast.set_time(self.now.monotonic);
-        for evidence in recovered.evidence {
+        for evidence in std::mem::take(&mut recovered.evidence) {
             if let Some(signing_key) = self.rosters.get_signing_key(evidence.first.slot()) {
                 broadcast.add_evidence(signing_key, evidence);
             }
@@ -265,18 +277,8 @@ impl Engine {
                 broadcast.insert_header(header, roster, true);
             }
         };
-        recovered.messages.into_iter().for_each(|header| {
-            // An unsent message of this node stays in the outbox until the send window has room for it.
-            let has_votes =
-                recovered.votes.binary_search_by_key(&header.reference(), |&(reference, _)| reference).is_ok();
-            if has_votes
-                || header.slot().sender != self.member_id
-                || recovered.origins.contains_key(&header.reference())
-            {
-                insert_header(broadcast, header);
-            }
-        });
-        for (reference, votes) in recovered.votes {
+        recovered.messages.iter().for_each(|header| insert_header(broadcast, header.clone()));
+        for &(reference, votes) in &recovered.votes {
             if !broadcast.is_stored(reference)
                 && let Some(message) = log.storage.read_message(reference)
             {
@@ -295,11 +297,10 @@ impl Engine {
             false,
             &mut Vec::new(),
         );
-        // Displacing an own update requests a sync, so it must follow `certify_recovered`.
-        for reference in invalid_references {
-            self.publisher.handle_discard(self.durability.log(), reference);
-            self.durability.log().append(Record::Discard(reference));
-        }
+        // These can request a sync, so they must follow `certify_recovered`.
+        self.run_publisher(|publisher, context| publisher.restore(context, &recovered));
+        self.restore_promises();
+        invalid_references.into_iter().for_each(|reference| self.durability.log().append(Record::Discard(reference)));
         self.store_current_roster();
     }
 
@@ -378,6 +379,9 @@ impl Engine {
             Packet::Evidence(first, second) => self.handle_evidence(peer, first, second),
             Packet::EvidenceRequest { known } => self.handle_evidence_request(peer, &known),
             Packet::Roster(packet) => self.handle_roster_packet(peer, packet),
+            Packet::Fence(packet) => self.handle_fence_packet(peer, *packet),
+            Packet::StabilityQuery(slots) => self.handle_stability_query(peer, &slots),
+            Packet::StabilityReports(reports) => self.handle_stability_reports(peer, &reports),
         }
     }
 
@@ -387,7 +391,12 @@ impl Engine {
             || !self.frame_requests.is_empty()
             || self.broadcast.has_changes()
             || self.durability.is_sync_requested();
-        let due_at = if has_input { Some(Duration::ZERO) } else { self.get_count_time().or(self.get_frame_time()) };
+        let vote_time = self.get_count_time().or(self.get_frame_time());
+        let due_at = if has_input {
+            Some(Duration::ZERO)
+        } else {
+            vote_time.into_iter().chain(self.stability.get_due_time()).min()
+        };
         due_at.map(|due_at| due_at.max(self.timers.batch.ready_at))
     }
 
@@ -399,6 +408,7 @@ impl Engine {
         self.answer_frame_requests(queues);
         self.apply_voter_inputs();
         self.apply_rules();
+        self.apply_stability();
         self.start_frame();
         self.durability.start_requested_sync(self.now.monotonic);
     }
@@ -407,6 +417,7 @@ impl Engine {
         let is_idle = self.now.monotonic >= self.timers.active_at + IDLE_TIMEOUT
             && (self.liveness.is_disconnected()
                 || (self.recovery.is_none()
+                    && !self.publisher.is_fencing()
                     && self.requester.is_idle()
                     && self.searches.is_idle()
                     && !self.relay.has_injections()))
@@ -429,6 +440,7 @@ impl Engine {
         self.maintain_recovery();
         self.maintain_relay();
         self.maintain_outbox(queues);
+        self.maintain_fence();
         if self.timers.cleanup.try_fire(now, CLEANUP_INTERVAL) {
             self.release_memory();
         }
@@ -447,6 +459,7 @@ impl Engine {
             .remove_expired(now.saturating_sub(subscription_lifetime), |chain| self.broadcast.is_chain_closed(chain));
         self.requester.remove_unused_sources(now);
         self.lookups.expire_results();
+        self.stability.remove_expired(now);
     }
 }
 

@@ -1,18 +1,20 @@
-//! Routes a client's message through the publisher to the relays.
+//! Routes a client's update through the publisher to the relays.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 
-use super::connectivity::OWN_CHAIN_SOURCE_COUNT;
-use super::{Engine, FailedUpdate, PublishError, PublishState, Published, QueueHorizon};
+use super::{
+    Deletion, Engine, Event, ImportedUpdate, NodeState, OutboxEntry, PublishError, PublishRequest, UpdateStatus,
+};
 use crate::broadcast::Admission;
-use crate::message::{Content, Header, Message};
-use crate::publisher::{Context, Publisher, estimate_idle_latency, find_replacement};
+use crate::message::{Header, Message, OutboxId};
+use crate::publisher::{Checked, Context, Publisher, estimate_idle_latency};
 use crate::relay::Spread;
+use crate::storage::{Gap, Record};
 use crate::topology::Route;
-use crate::types::{Class, KeyHash, MessageId, MessageRef, Now, SendQueues, Seq};
+use crate::types::{Class, MessageId, MessageRef, Now, SendQueues};
 use crate::wire::{Reroute, RoutedMessage};
 
 /// It is above the limits of all other traffic, so that none of it can starve this node's own messages.
@@ -20,45 +22,32 @@ const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(500);
 const MAX_RETRIES_PER_PASS: usize = 256;
 
 impl Engine {
-    /// Signs and broadcasts `content`, or returns the message that already has its `key_hash`.
-    pub fn publish(&mut self, now: Now, content: Content) -> Result<Published, PublishError> {
-        self.publish_written_at(now, content, now.unix_micros)
-    }
-
-    /// Like [`Self::publish`], for an update that was written at `timestamp_micros`.
-    pub fn publish_written_at(
-        &mut self,
-        now: Now,
-        mut content: Content,
-        timestamp_micros: u64,
-    ) -> Result<Published, PublishError> {
+    /// Accepts an update, or returns the one that has its idempotency key and content. [`Event::UpdateChanged`] reports
+    /// each later state.
+    pub fn publish(&mut self, now: Now, request: impl Into<PublishRequest>) -> Result<UpdateStatus, PublishError> {
         self.set_time(now);
-        content.check_limits()?;
-        content.record_request();
-        self.check_outbox();
-        let same_update = self.try_read(|engine| {
-            engine.publisher.update_links(engine.durability.log(), engine.broadcast.frontier(), &mut content.links);
-            engine.find_same_update(&content, timestamp_micros)
-        });
-        if let Some(published) = same_update?? {
-            return Ok(published);
-        }
-        self.publisher.check_signing_key(&self.rosters, &self.broadcast)?;
-        if self.recovery.is_some() {
-            return Err(PublishError::Recovering);
-        }
+        self.request_fence();
+        let request = request.into();
+        let size = request.payload.len();
+        let checked = self
+            .try_read(|engine| engine.run_publisher(|publisher, context| publisher.check_request(context, request)));
+        let update = match checked?? {
+            Checked::Repeated(status) => return Ok(status),
+            Checked::New(update) => update,
+        };
+        self.run_publisher(|publisher, context| publisher.check_new_update(context, &update))?;
         if self.durability.is_backlogged() {
             return Err(PublishError::Overloaded);
         }
-        let (quota, size) = (self.get_quota(self.member_id), content.payload.len());
+        let quota = self.get_quota(self.member_id);
         if let Some(retry_after) = self.usage.get_quota_delay(now.monotonic, self.member_id, &quota, 1.0) {
             let (messages_per_second, bytes_per_second) = (quota.messages_per_second, quota.bytes_per_second);
             return Err(PublishError::QuotaExceeded { messages_per_second, bytes_per_second, retry_after });
         }
-        let published =
-            self.run_publisher(|publisher, context| publisher.publish(context, content, timestamp_micros))?;
+        let status = self.run_publisher(|publisher, context| publisher.accept_update(context, update))?;
         self.usage.charge_quota(now.monotonic, self.member_id, &quota, size);
-        Ok(published)
+        self.timers.active_at = self.now.monotonic;
+        Ok(status)
     }
 
     /// Runs the lookups of a client's request. A read error fails them, where it would otherwise block the engine until
@@ -69,183 +58,55 @@ impl Engine {
         self.durability.log().storage.resume_read_retries().map(|()| result).map_err(PublishError::Unreadable)
     }
 
-    /// Returns this node's saved or pending copy of `content`, or `None` if its idempotency key is unused at `timestamp_micros`.
-    /// A recovering node may find a copy later, and signs nothing until then.
-    pub fn find_same_update(
-        &mut self,
-        content: &Content,
-        timestamp_micros: u64,
-    ) -> Result<Option<Published>, PublishError> {
-        if self.is_key_expiry_unknown(content.key_hash, timestamp_micros) {
-            return Ok(None);
+    /// Finds an update of this node by its outbox id, or by its message id while it is in the outbox.
+    pub fn find_own_update(&mut self, id: MessageId) -> Result<Option<UpdateStatus>, PublishError> {
+        let status =
+            self.try_read(|engine| engine.run_publisher(|publisher, context| publisher.find_update(context, id)))?;
+        if status.is_none_or(|status| status.is_provisional) {
+            self.request_fence();
         }
-        self.publisher.find_requested_update(
-            self.durability.log(),
-            self.broadcast.frontier(),
-            content,
-            timestamp_micros,
-        )
+        if status.is_some() || self.is_history_known() { Ok(status) } else { Err(PublishError::HistoryUnknown) }
     }
 
-    /// Returns whether this node is recovering, and `key_hash` has expired at `timestamp_micros` if its log is a backup.
-    /// Only the end of the recovery shows whether it is one, and the keys of a backup expire by their timestamps.
-    pub fn is_key_expiry_unknown(&mut self, key_hash: KeyHash, timestamp_micros: u64) -> bool {
-        self.recovery.is_some() && self.publisher.is_key_use_expired(self.durability.log(), key_hash, timestamp_micros)
+    /// Lists the failed, then the pending and then the queued updates, each oldest first.
+    pub fn list_outbox(&self) -> Vec<OutboxEntry> {
+        self.publisher.list_entries()
     }
 
-    /// Returns the age limit of messages and idempotency keys.
-    pub fn get_max_age_micros(&mut self) -> u64 {
-        self.durability.log().storage.get_max_age_micros()
+    /// Returns an update in the outbox, and its payload unless that is damaged.
+    pub fn read_outbox_entry(&mut self, id: OutboxId) -> Result<Option<(OutboxEntry, Option<Bytes>)>, PublishError> {
+        self.try_read(|engine| engine.publisher.read_entry(engine.durability.log(), id))
     }
 
-    /// Returns this node's saved or pending message with the idempotency key.
-    pub fn find_published(&mut self, key_hash: KeyHash) -> Option<Published> {
-        self.find_published_at(key_hash, 0)
+    /// Removes a queued or failed update. Returns the batch that makes that durable too.
+    pub fn delete_update(&mut self, id: OutboxId) -> Option<(Deletion, u64)> {
+        self.publisher.delete_update(self.durability.log(), id)
     }
 
-    /// Like [`Self::find_published`], unless the key has expired for an update that is written at `timestamp_micros`.
-    pub fn find_published_at(&mut self, key_hash: KeyHash, timestamp_micros: u64) -> Option<Published> {
-        self.publisher.find_published(self.durability.log(), key_hash, timestamp_micros)
+    /// Adds an update that a release up to 0.6.0 has queued, and returns the batch that makes it durable. Call it before
+    /// any input, in the order of acceptance. A repeated call adds nothing.
+    pub fn import_update(&mut self, update: ImportedUpdate) -> u64 {
+        self.run_publisher(|publisher, context| publisher.import_update(context, update))
     }
 
-    /// Returns the timestamp of the saved update with `key_hash`, also if it is pruned. Log formats before 5 lack it.
-    pub fn find_key_timestamp(&mut self, key_hash: KeyHash) -> Option<u64> {
-        self.durability.log().storage.find_saved_key(key_hash, true)?.timestamp_micros
+    /// Records that a release up to 0.6.0 has replaced `old_id` by `new_id`, and returns the batch that makes it durable.
+    pub fn import_earlier_id(&mut self, old_id: MessageId, new_id: MessageId) -> u64 {
+        crate::publisher::import_earlier_id(self.durability.log(), old_id, new_id)
     }
 
-    /// Returns this node's own message with this id, unless its delivery is durable.
-    pub fn find_pending(&self, id: MessageId) -> Option<(MessageRef, PublishState)> {
-        let find_unsynced = || {
-            let reference = self.find_unsynced_delivery(id).filter(|reference| reference.slot.sender == self.member_id);
-            // A recovering node delivers again what it confirmed as saved before it lost its disk.
-            reference
-                .map(|reference| (reference, self.publisher.get_closed_state(id)))
-                .filter(|&(_, state)| self.recovery.is_none() || state == PublishState::Pending)
-        };
-        self.publisher.find_pending(id).map(|published| (published.reference, published.state)).or_else(find_unsynced)
+    /// Returns whether the log has every update that an earlier process of this member may have confirmed as saved.
+    pub fn is_history_known(&self) -> bool {
+        self.publisher.is_history_known()
     }
 
-    /// Returns the batch that makes the pending message `id` durable, or 0 if it is not pending.
-    pub fn get_pending_batch(&self, id: MessageId) -> u64 {
-        self.publisher.find_pending(id).map_or(0, |pending| pending.batch)
+    /// Makes this node fence as soon as it has recovered, instead of after a random delay.
+    pub fn request_fence(&mut self) {
+        self.publisher.request_fence();
     }
 
-    /// Returns the highest `seq` of this member in the log at start-up.
-    pub fn get_last_recovered_seq(&self) -> Option<Seq> {
-        self.publisher.last_recovered_seq
-    }
-
-    /// A driver that queues unsigned updates calls this before any input, with a `queue_end` above their numbers.
-    /// Returns the lowest number that it may give to a new update.
-    pub fn restore_queue_end(&mut self, queue_end: u64) -> u64 {
-        self.publisher.restore_queue_end(queue_end)
-    }
-
-    /// Records the timestamp of a queued update, whose key then stays known for that timestamp. For an update of an
-    /// earlier process, it must precede all input.
-    pub fn restore_queued_timestamp(&mut self, key_hash: KeyHash, timestamp_micros: u64) {
-        // After a read error, the update depends on the log's key alone.
-        let _ = self.try_read(|engine| {
-            engine.publisher.record_queued_update(engine.durability.log(), key_hash, timestamp_micros)
-        });
-    }
-
-    /// Sets the last result of [`Self::find_queue_horizon`] in any earlier process. It must precede all input.
-    pub fn restore_queue_horizon(&mut self, horizon: Option<QueueHorizon>) {
-        self.publisher.queue_horizon = horizon;
-    }
-
-    /// Returns the horizon of the updates that this process queues, while it recovers own messages that an honest member
-    /// has delivered. It has signed nothing yet, so earlier processes have signed those.
-    pub fn find_queue_horizon(&self) -> Option<QueueHorizon> {
-        self.recovery.as_ref()?;
-        let last = self.broadcast.list_delivered_elsewhere().filter(|slot| slot.sender == self.member_id).max()?;
-        Some(QueueHorizon { first_number: self.publisher.get_first_queue_number(), last_incarnation: last.chain().seq })
-    }
-
-    /// Returns whether another data directory of this member may have sent or deleted the queued update with `number`.
-    /// A recovering node may not know that yet.
-    pub fn is_queue_number_outdated(&self, number: u64) -> bool {
-        self.publisher.is_queue_number_outdated(number)
-    }
-
-    /// Returns the delivery that has saved the update of a client's pending message `id`.
-    pub fn find_saved_original(&mut self, id: MessageId) -> Option<Published> {
-        self.publisher.find_saved_original(self.durability.log(), id)
-    }
-
-    /// Returns the ids of this node's undelivered messages with the idempotency key.
-    pub fn list_pending_ids(&self, key_hash: KeyHash) -> Vec<MessageId> {
-        self.publisher.list_pending_ids(key_hash)
-    }
-
-    /// Searches the log for the updates of at most `max_count` pending messages. Returns whether none is unchecked.
-    pub fn check_pending_messages(&mut self, max_count: usize) -> Result<bool, PublishError> {
-        for MessageRef { slot, id } in Vec::from_iter(self.publisher.iter_unchecked_messages().take(max_count)) {
-            let original = self.try_read(|engine| engine.find_saved_original(id))?;
-            self.publisher.record_copy_check(slot.seq, original.is_some());
-        }
-        Ok(self.publisher.iter_unchecked_messages().next().is_none())
-    }
-
-    /// The undelivered messages of this node's clients, in order, except those whose update
-    /// [`Self::check_pending_messages`] has found to be saved.
-    pub fn list_pending(&self) -> Vec<Header> {
-        self.publisher.list_pending()
-    }
-
-    pub fn read_pending(&mut self, id: MessageId) -> Option<Message> {
-        let unsynced = self.find_pending(id).and_then(|_| self.find_unsynced_delivery(id));
-        let log = self.durability.log();
-        self.publisher.read_pending(log, id).or_else(|| log.storage.read_message(unsynced?))
-    }
-
-    /// Returns the message that replaced `old_id`, even if it is not durable yet. It may have a replacement itself.
-    pub fn find_replacement(&mut self, old_id: MessageId) -> Option<MessageRef> {
-        find_replacement(self.durability.log(), old_id)
-    }
-
-    /// The signed updates that this node has stopped sending, in order. Publishing with the key of one removes it.
-    pub fn list_failed(&self) -> Vec<FailedUpdate> {
-        self.publisher.list_failed()
-    }
-
-    pub fn read_failed(&mut self, id: MessageId) -> Option<Message> {
-        self.publisher.read_failed(self.durability.log(), id)
-    }
-
-    /// Returns the batch that makes the removal durable, or `None` if no failed update has `key_hash`.
-    pub fn discard_failed(&mut self, key_hash: KeyHash) -> Option<u64> {
-        self.publisher.discard_failed(self.durability.log(), key_hash)
-    }
-
-    /// Returns why this node's pending messages cannot be sent with its present key.
+    /// Returns why this node cannot send its updates with its present key.
     pub fn get_send_error(&self) -> Option<PublishError> {
-        self.publisher.check_signing_key(&self.rosters, &self.broadcast).err()
-    }
-
-    pub(super) fn run_publisher<T>(&mut self, function: impl FnOnce(&mut Publisher, &mut Context<'_>) -> T) -> T {
-        let mut context = Context {
-            is_overloaded: self.is_overloaded(),
-            is_disconnected: self.liveness.is_disconnected(),
-            may_lack_own_deliveries: self.confirmation.may_lack_own_deliveries,
-            quorum_version: self.confirmation.quorum_version,
-            idle_latency: estimate_idle_latency(
-                self.liveness.median_round_trip_time(),
-                self.durability.min_sync_time(),
-            ),
-            now: self.now,
-            limits: &self.limits,
-            rosters: &self.rosters,
-            broadcast: &self.broadcast,
-            log: self.durability.log(),
-            rng: &mut self.rng,
-            adjust_timestamp: &|unix_micros, rng| self.relay.choose_timestamp(self.now.monotonic, unix_micros, rng),
-            degraded_at: self.timers.degraded_at,
-        };
-        let result = function(&mut self.publisher, &mut context);
-        self.output.events.append(&mut self.publisher.events);
-        result
+        self.publisher.check_signing_key(&self.rosters, self.broadcast.evidence()).err()
     }
 
     /// Returns whether this node's CPU, disk or link has no spare capacity.
@@ -254,13 +115,45 @@ impl Engine {
             && self.following.is_overloaded(self.durability.get_sync_delay(self.now.monotonic))
     }
 
-    fn check_outbox(&mut self) {
-        if self.recovery.is_none() {
-            if self.confirmation.may_lack_own_deliveries && self.has_own_deliveries() {
-                self.confirmation.may_lack_own_deliveries = false;
-            }
-            self.run_publisher(Publisher::check_outbox);
-        }
+    pub(super) fn run_publisher<T>(&mut self, function: impl FnOnce(&mut Publisher, &mut Context<'_>) -> T) -> T {
+        let mut context = Context {
+            is_overloaded: self.is_overloaded(),
+            is_disconnected: self.liveness.is_disconnected(),
+            is_recovering: self.recovery.is_some(),
+            quorum_version: self.confirmation.quorum_version,
+            idle_latency: estimate_idle_latency(
+                self.liveness.median_round_trip_time(),
+                self.durability.min_sync_time(),
+            ),
+            now: self.now,
+            limits: &self.limits,
+            rosters: &self.rosters,
+            frontier: self.broadcast.frontier(),
+            recorded: self.broadcast.recorded(),
+            evidence: self.broadcast.evidence(),
+            samples: self.broadcast.samples(),
+            echo_window: self.broadcast.get_window(self.member_id),
+            stability: &mut self.stability,
+            log: self.durability.log(),
+            rng: &mut self.rng,
+            choose_route: &|rng| self.relay.choose_route(self.now.monotonic, rng) as u16,
+            can_keep_seq: &|origin_version| self.broadcast.can_keep_seq(origin_version),
+        };
+        let result = function(&mut self.publisher, &mut context);
+        self.output.events.extend(self.publisher.events.drain(..).map(Event::UpdateChanged));
+        self.publisher.fence_steps.drain(..).for_each(|step| self.proposer.apply_step(step));
+        result
+    }
+
+    /// It must precede the record of the delivery.
+    pub(super) fn handle_own_delivery(&mut self, header: &Header) {
+        self.run_publisher(|publisher, context| publisher.handle_delivery(context, header));
+        self.handle_own_message(header);
+    }
+
+    /// It must precede the record of the gap.
+    pub(super) fn handle_own_gap(&mut self, gap: Gap) {
+        self.run_publisher(|publisher, context| publisher.handle_gap(context, gap));
     }
 
     /// Returns how many more bytes of this node's own messages the transport may get.
@@ -269,52 +162,48 @@ impl Engine {
     }
 
     pub(super) fn send_own_messages(&mut self, queues: &dyn SendQueues) {
-        if self.publisher.get_outbox_size().0 > 0 {
-            self.update_quorum_version();
+        if !self.publisher.has_work() || self.recovery.is_some() {
+            return;
         }
+        self.update_quorum_version();
         let (durable_batch, mut room) = (self.durability.last_durable(), self.get_uplink_room(queues));
         while room > 0
-            && self.recovery.is_none()
             && let Some(message) =
                 self.run_publisher(|publisher, context| publisher.poll_sendable(context, durable_batch))
         {
-            let (reference, slot) = (message.header().reference(), message.header().slot());
-            let (Some(roster), Some(signing_key)) =
-                (self.rosters.get(slot.seq.roster_version()), self.rosters.get_signing_key(slot))
-            else {
-                continue;
-            };
-            let (admission, header) = (
-                self.broadcast.check_admission(reference, signing_key),
-                self.durability.log().storage.detach_header(&message),
-            );
-            if admission != Admission::Known {
-                self.broadcast.insert_header(header.clone(), roster, true);
-            }
-            if admission == Admission::Occupied {
-                self.add_conflicting_header(self.member_id, &header);
-            }
+            self.store_own_message(&message);
             let routed = RoutedMessage { message, reroute: None };
             let route = self.relay.find_better_route(self.now.monotonic, &routed, &mut self.rng);
             let reroute = route.filter(|_| self.get_send_error().is_none()).map(|route| (route, self.rng.random()));
-            if !self.broadcast.has_echo_quorum(reference) {
+            if !self.broadcast.has_echo_quorum(routed.message.header().reference()) {
                 room = room.saturating_sub(self.inject_message(routed.message, reroute));
             }
+        }
+    }
+
+    /// Lets this node vote for an own message, and serve it.
+    pub(super) fn store_own_message(&mut self, message: &Message) {
+        let reference = message.header().reference();
+        let roster = self.rosters.get(reference.slot.seq.roster_version());
+        let Some((roster, signing_key)) = roster.zip(self.rosters.get_signing_key(reference.slot)) else { return };
+        let (admission, log) = (self.broadcast.check_admission(reference, signing_key), self.durability.log());
+        if admission != Admission::Known && !self.broadcast.frontier().contains(reference.slot) {
+            log.append(Record::Message(message));
+            self.broadcast.insert_header(log.storage.detach_header(message), roster, true);
+        }
+        if admission == Admission::Occupied {
+            self.add_conflicting_header(self.member_id, message.header());
         }
     }
 
     /// A process can stop after it has sent a message and before its own vote for it is durable. Recovery then waits
     /// for a message that is only in the outbox, and that the peers may have pruned.
     pub(super) fn load_voted_own_messages(&mut self) {
-        for header in self.publisher.iter_sendable_headers() {
-            let slot = header.slot();
-            if slot.index() < self.broadcast.get_ends(slot).voted
-                && !self.broadcast.is_stored(header.reference())
-                && let Some(roster) = self.rosters.get(slot.seq.roster_version())
-            {
-                self.broadcast.insert_header(header.clone(), roster, true);
-            }
-        }
+        let is_missing = |original: MessageRef| {
+            original.slot.index() < self.broadcast.get_ends(original.slot).voted && !self.broadcast.is_stored(original)
+        };
+        let originals = self.publisher.read_pending_originals(self.durability.log(), is_missing);
+        originals.iter().for_each(|original| self.store_own_message(original));
     }
 
     /// Returns the bytes sent.
@@ -335,49 +224,46 @@ impl Engine {
     }
 
     pub(super) fn maintain_outbox(&mut self, queues: &dyn SendQueues) {
-        let now = self.now.monotonic;
-        self.check_outbox();
-        self.publisher.are_keys_full = self.publisher.check_key_room(self.durability.log()).is_err();
-        let unreadable = self.publisher.poll_repair_requests(now);
-        if !unreadable.is_empty() {
-            let sources = self.broadcast.samples().current().members().sample(&mut self.rng, OWN_CHAIN_SOURCE_COUNT);
-            let peers = sources.filter(|&&member| member != self.member_id);
-            self.pull_hints(peers.map(|&member| (member, unreadable.clone())).collect());
-        }
-        if self.state() == super::NodeState::Ready {
-            let queries = self.run_publisher(Publisher::poll_dependency_queries);
-            self.queries.add_requests(queries);
-        }
+        let is_quorum_voting = self.state() == NodeState::Ready
+            && self.liveness.voting_count() >= self.get_required_voter_count()
+            && self.has_own_deliveries();
+        self.run_publisher(|publisher, context| publisher.maintain_phase(context, is_quorum_voting));
         if !self.durability.is_congested() {
-            self.publisher.mirror_messages(now, self.durability.log());
+            self.publisher.write_mirrors(self.durability.log(), self.now.monotonic);
         }
+        self.retry_own_messages(queues);
+    }
+
+    /// Sends again what does not spread, until it is delivered.
+    fn retry_own_messages(&mut self, queues: &dyn SendQueues) {
         // New messages get the other half of the uplink's room.
         let mut room =
             self.get_uplink_room(queues).saturating_sub(self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG / 4));
         if room == 0 || self.liveness.is_disconnected() || self.get_send_error().is_some() {
             return;
         }
-        let round_trip_time = self.liveness.median_round_trip_time();
-        let push_slack = self.get_push_slack();
-        let retries = self.relay.list_retries(now, round_trip_time, push_slack, &mut self.rng, |reference| {
-            get_spread(&self.broadcast, &self.publisher, reference)
-        });
+        let (now, round_trip_time, push_slack) =
+            (self.now.monotonic, self.liveness.median_round_trip_time(), self.get_push_slack());
+        // Liars can echo to the sender alone, and members that have echoed can lose the message.
+        let is_uncommitted = |head: &MessageRef| head.slot.index() >= self.broadcast.get_ends(head.slot).committed;
+        let overdue = self.publisher.find_overdue(now).filter(is_uncommitted);
+        let get_spread = |reference: MessageRef| match reference {
+            _ if Some(reference) == overdue => Spread::Unknown,
+            _ if self.broadcast.has_echo_quorum(reference) || !self.publisher.is_in_flight(reference) => Spread::Echoed,
+            _ if reference.slot.index() < self.broadcast.get_ends(reference.slot).voted => Spread::Voted,
+            _ => Spread::Unknown,
+        };
+        let mut retries = self.relay.list_retries(now, round_trip_time, push_slack, &mut self.rng, get_spread);
+        if let Some(head) = overdue.filter(|head| !self.relay.is_injecting(head.slot.seq)) {
+            retries.insert(0, (head, self.relay.choose_route(now, &mut self.rng), self.rng.random()));
+        }
         for (reference, route, nonce) in retries.into_iter().take(MAX_RETRIES_PER_PASS) {
-            if let Some(message) =
-                (room > 0).then(|| self.publisher.read_for_sending(self.durability.log(), reference.slot.seq)).flatten()
+            if room > 0
+                && self.publisher.is_in_flight(reference)
+                && let Some(message) = self.run_publisher(|publisher, context| publisher.read_slot(context, reference))
             {
                 room = room.saturating_sub(self.inject_message(message, Some((route, nonce))));
             }
         }
-    }
-}
-
-fn get_spread(broadcast: &crate::broadcast::Broadcast, publisher: &Publisher, reference: MessageRef) -> Spread {
-    if broadcast.has_echo_quorum(reference) || publisher.find_pending(reference.id).is_none() {
-        Spread::Echoed
-    } else if reference.slot.index() < broadcast.get_ends(reference.slot).voted {
-        Spread::Voted
-    } else {
-        Spread::Unknown
     }
 }

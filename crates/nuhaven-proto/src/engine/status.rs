@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Counters, Engine, Mode, NodeState, PeerStatus, Problem, PublishError, Status};
+use super::{Counters, Engine, Mode, NodeState, PeerStatus, Problem, Status};
 use crate::roster::RosterHistory;
 use crate::types::{MemberId, MessageId, Slot};
 
@@ -105,6 +105,7 @@ impl Engine {
     pub fn get_counters(&self) -> Counters {
         Counters {
             published_messages: self.publisher.signed_count,
+            carried_messages: self.publisher.carried_count,
             skipped_pushes: self.relay.skipped_push_count,
             parent_changes: self.relay.parent_change_count(),
             pull_timeouts: self.requester.timeout_count,
@@ -121,13 +122,10 @@ impl Engine {
             self.broadcast.has_window_room(*Slot::range_of(self.member_id).end(), self.publisher.signing_key());
         let problems = [
             self.get_send_error().map(Problem::CannotSign),
-            self.publisher.are_keys_full.then_some(Problem::CannotSign(PublishError::KeysFull)),
             self.find_roster_fork().map(Problem::RosterFork),
             (voting_count < required_count).then_some(Problem::NoQuorum { voting_count, sample_size, required_count }),
             (!has_window_room).then_some(Problem::WindowExhausted),
-            (self.publisher.find_stalled(self.now.monotonic, self.timers.degraded_at))
-                .filter(|_| voting_count >= required_count)
-                .map(Problem::OutboxStalled),
+            self.publisher.find_stalled().filter(|_| voting_count >= required_count).map(Problem::OutboxStalled),
             Some(self.publisher.count_failed()).filter(|&count| count > 0).map(Problem::FailedUpdates),
         ];
         problems.into_iter().flatten().collect()

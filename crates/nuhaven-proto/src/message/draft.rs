@@ -13,30 +13,11 @@ pub struct Content {
     pub key_hash: KeyHash,
     pub payload: Bytes,
     pub attributes: Attributes,
-    /// See [`Self::record_request`]. It is not signed.
-    pub request_digest: Option<UpdateDigest>,
 }
 
 impl Content {
-    /// Keeps the digest with the link ids that the client gave. It must precede any change of `links`.
-    pub fn record_request(&mut self) {
-        if self.request_digest.is_none() && !self.links.is_empty() {
-            self.request_digest = Some(self.compute_update_digest(self.links.iter().map(|link| link.id)));
-        }
-    }
-
     pub fn check_limits(&self) -> Result<(), MessageError> {
         check_limits(self.payload.len(), self.links.len(), self.content_type.as_bytes())
-    }
-
-    /// Equals [`Header::compute_update_digest`] of a message with this content.
-    pub fn compute_update_digest(&self, link_ids: impl IntoIterator<Item = MessageId>) -> UpdateDigest {
-        compute_update_digest(self.key_hash, blake3::hash(&self.payload).into(), &self.content_type, link_ids)
-    }
-
-    /// Equals [`Header::compute_unlinked_digest`] of a message with this content.
-    pub fn compute_unlinked_digest(&self) -> UpdateDigest {
-        self.compute_update_digest(self.links.iter().map(|_| MessageId::default()))
     }
 }
 

@@ -345,6 +345,18 @@ impl Header {
     }
 }
 
+impl serde::Serialize for Header {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.bytes.serialize(serializer)
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for Header {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::decode(Bytes::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}
+
 /// The encoded header of an original.
 #[derive(Clone, Copy)]
 struct Original<'a>(&'a [u8]);
@@ -503,7 +515,6 @@ impl Message {
             key_hash: self.header.key_hash(),
             payload: self.payload(),
             attributes: self.header.attributes(),
-            request_digest: None,
         }
     }
 }
@@ -515,7 +526,7 @@ pub struct Evidence {
     pub second: Header,
 }
 
-fn check_limits(payload_size: usize, link_count: usize, content_type: &[u8]) -> Result<(), MessageError> {
+pub(crate) fn check_limits(payload_size: usize, link_count: usize, content_type: &[u8]) -> Result<(), MessageError> {
     if payload_size > MAX_PAYLOAD_SIZE {
         Err(MessageError::PayloadSize(payload_size))
     } else if link_count > MAX_LINK_COUNT {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::message::{Attributes, Content, MessageError, OutboxId};
+pub use crate::storage::FailureCause;
 use crate::types::{KeyHash, MessageId, MessageRef};
 
 /// An update that a client wants to publish.
@@ -48,23 +49,6 @@ pub enum UpdateState {
     /// Recorded in this node's log.
     Saved,
     Failed(FailureCause),
-}
-
-/// Why a node does not send an accepted update.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum FailureCause {
-    #[error("every copy of it, or of an earlier signed update, on this node's disk was unreadable")]
-    Damaged,
-    #[error("it or an earlier signed update depends on message {0}, which the other members cannot deliver")]
-    LostLink(MessageId),
-    #[error("the history that would show whether it was delivered is pruned")]
-    UnknownOutcome,
-    #[error("this member has signed messages with another data directory, and they may be newer")]
-    Overtaken,
-    #[error("link {0} is not delivered at this node")]
-    UnknownLink(MessageId),
-    #[error("the idempotency key belongs to message {0}, which has other content")]
-    KeyReused(MessageId),
 }
 
 /// What a client may be told about an update of this node.

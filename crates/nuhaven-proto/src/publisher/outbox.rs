@@ -1,168 +1,315 @@
-//! This node's own undelivered messages.
+//! This node's updates, from their acceptance until they are stable or deleted. Each is one entry and one blob of the log.
+//!
+//! The signed ones that have not failed form one chain by `prior`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeBounds;
+use std::ops::Bound;
 use std::time::Duration;
 
-use crate::config::Window;
-use crate::engine::{PublishState, Published};
-use crate::history::is_signed_again;
-use crate::message::Header;
-use crate::storage::to_displaced_reference;
-use crate::types::{KeyHash, MessageId, MessageRef, Seq};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy)]
-pub struct Sending {
-    pub at: Duration,
-    pub cost: f64,
-    /// Of all sent messages, including this one.
-    pub in_flight_cost: f64,
+use super::api::{FailureCause, Link, UpdateState};
+use crate::durability::{EntryKind, Log};
+use crate::message::{Attributes, Header, Message, OutboxId, RequestDigest};
+use crate::recorded::RecordedUpdates;
+use crate::storage::{Record, Recovered};
+use crate::types::{KeyHash, MessageRef, Seq};
+
+/// An update that is unsaved for this long may have reached no peer, so the log gets a second copy of its payload.
+const MIRROR_DELAY: Duration = Duration::from_secs(2);
+const MAX_MIRRORS_PER_PASS: usize = 64;
+
+/// The number of an update, which ascends in the order of acceptance.
+pub type Number = u64;
+
+/// A request without its payload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub key_hash: KeyHash,
+    pub bare_key_hash: Option<KeyHash>,
+    pub digest: RequestDigest,
+    pub links: Vec<Link>,
+    pub content_type: String,
+    pub attributes: Attributes,
+    pub payload_size: usize,
+    pub payload_hash: [u8; 32],
+    pub timestamp_micros: u64,
+    pub first_attempt_micros: Option<u64>,
 }
 
-pub struct Pending {
-    pub header: Header,
-    /// The batch that makes it durable.
-    pub batch: u64,
-    pub created_at: Duration,
-    /// Otherwise a peer supplied it, or it has a replacement. It is then never signed again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Unsigned(Box<Request>),
+    Signed(Header),
+    /// A signed update of log formats 1 to 5 whose header is unreadable.
+    Unreadable(KeyHash, MessageRef),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub body: Body,
+    pub failure: Option<FailureCause>,
+    /// Otherwise the fence has found it at other members or in the history.
     pub is_from_client: bool,
-    /// Its slot is delivered with another version, or the broadcast has discarded it. It can never be echoed.
-    pub is_displaced: bool,
-    pub is_damaged: bool,
-    /// Whether another message has delivered its update. `None` until a lookup, and after a delivery with its key.
-    pub has_saved_copy: Option<bool>,
-    sending: Option<Sending>,
+    /// It is queued, and another data directory may have sent or deleted it. It fails unless the history has its key.
+    pub is_overtaken: bool,
+    #[serde(skip)]
+    pub is_saved: bool,
+    /// The batch that makes its state durable.
+    #[serde(skip)]
+    pub batch: u64,
+    /// `None` if an earlier process has accepted it.
+    #[serde(skip)]
+    pub accepted_at: Option<Times>,
+    #[serde(skip)]
+    has_mirror: bool,
 }
 
-impl Pending {
-    pub fn new(now: Duration, header: Header, batch: u64, is_from_client: bool) -> Self {
+/// A reading of the monotonic clock, and of the time for which a quorum has voted.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Times {
+    pub monotonic: Duration,
+    pub voting: Duration,
+}
+
+impl Update {
+    pub fn new(body: Body, is_from_client: bool) -> Self {
         Self {
-            header,
-            batch,
-            created_at: now,
+            body,
+            failure: None,
             is_from_client,
-            is_displaced: false,
-            is_damaged: false,
-            has_saved_copy: None,
-            sending: None,
+            is_overtaken: false,
+            is_saved: false,
+            batch: 0,
+            accepted_at: None,
+            has_mirror: false,
         }
     }
 
-    pub fn sending(&self) -> Option<Sending> {
-        self.sending
+    pub fn header(&self) -> Option<&Header> {
+        if let Body::Signed(header) = &self.body { Some(header) } else { None }
     }
 
-    /// Batch numbers start at 1 in each process.
-    pub fn is_from_earlier_process(&self) -> bool {
-        self.batch == 0
+    pub fn request(&self) -> Option<&Request> {
+        if let Body::Unsigned(request) = &self.body { Some(request) } else { None }
     }
 
-    /// Returns the reference under which the log holds it.
-    pub fn get_stored_reference(&self) -> MessageRef {
-        if self.is_displaced { to_displaced_reference(self.header.reference()) } else { self.header.reference() }
+    pub fn reference(&self) -> Option<MessageRef> {
+        match &self.body {
+            Body::Unsigned(_) => None,
+            Body::Signed(header) => Some(header.reference()),
+            Body::Unreadable(_, reference) => Some(*reference),
+        }
     }
 
-    pub fn to_published(&self) -> Published {
-        let state = if self.is_from_client { PublishState::Pending } else { PublishState::Restored };
-        Published { reference: self.header.reference(), batch: self.batch, state }
+    pub fn outbox_id(&self) -> OutboxId {
+        match &self.body {
+            Body::Unsigned(request) => OutboxId::new(request.key_hash, request.digest),
+            Body::Signed(header) => OutboxId::from_header(header),
+            Body::Unreadable(key_hash, _) => OutboxId::from_key(*key_hash),
+        }
+    }
+
+    pub fn timestamp_micros(&self) -> u64 {
+        let signed = self.header().map(Header::timestamp_micros);
+        signed.or(self.request().map(|request| request.timestamp_micros)).unwrap_or(0)
+    }
+
+    pub fn payload_size(&self) -> usize {
+        self.header().map(Header::payload_size).or(self.request().map(|request| request.payload_size)).unwrap_or(0)
+    }
+
+    pub fn state(&self) -> UpdateState {
+        match (self.failure, &self.body) {
+            (Some(cause), _) => UpdateState::Failed(cause),
+            (None, Body::Unsigned(_)) => UpdateState::Queued,
+            (None, _) if self.is_saved => UpdateState::Saved,
+            (None, _) => UpdateState::Pending,
+        }
     }
 }
 
 #[derive(Default)]
 pub struct Outbox {
-    messages: BTreeMap<Seq, Pending>,
-    by_key: BTreeSet<(KeyHash, Seq)>,
-    by_id: BTreeMap<MessageId, Seq>,
-    unsent: BTreeSet<Seq>,
-    pub byte_count: usize,
-    /// The sent messages, their cost, and their number in each chain.
-    pub in_flight: Window,
-    pub in_flight_cost: f64,
-    in_flight_chains: BTreeMap<Seq, usize>,
+    updates: BTreeMap<Number, Update>,
+    next_number: Number,
+    by_key: BTreeSet<(KeyHash, Number)>,
+    by_id: BTreeMap<crate::types::MessageId, Number>,
+    queued: BTreeSet<Number>,
+    /// The pending and saved updates.
+    signed: BTreeMap<Seq, Number>,
+    /// The queued and pending updates, and the size of their payloads.
+    unsaved: BTreeSet<Number>,
+    unsaved_bytes: usize,
+    /// The unsaved updates below this have a mirror.
+    next_mirror_number: Number,
 }
 
 impl Outbox {
-    pub fn len(&self) -> usize {
-        self.messages.len()
-    }
-
-    pub fn insert(&mut self, pending: Pending) {
-        let seq = pending.header.slot().seq;
-        self.remove(seq);
-        self.by_key.insert((pending.header.key_hash(), seq));
-        self.by_id.insert(pending.header.id(), seq);
-        self.unsent.extend((!pending.is_displaced).then_some(seq));
-        self.byte_count += pending.header.message_size();
-        self.messages.insert(seq, Pending { sending: None, ..pending });
-    }
-
-    pub fn remove(&mut self, seq: Seq) -> Option<Pending> {
-        let pending = self.messages.remove(&seq)?;
-        self.by_key.remove(&(pending.header.key_hash(), seq));
-        self.by_id.remove(&pending.header.id());
-        self.unsent.remove(&seq);
-        self.byte_count -= pending.header.message_size();
-        if let Some(sending) = pending.sending {
-            self.in_flight.remove_message(pending.header.message_size());
-            self.in_flight_cost =
-                if self.in_flight.message_count == 0 { 0.0 } else { self.in_flight_cost - sending.cost };
-            self.in_flight_chains.entry(seq.with_index(0)).and_modify(|count| *count -= 1);
-            self.in_flight_chains.retain(|_, count| *count > 0);
+    /// Loads the updates, and removes the blobs that a crash has left without one.
+    pub fn load(log: &mut Log, recovered: &Recovered, recorded: &RecordedUpdates) -> Self {
+        let mut outbox = Self::default();
+        for (number, mut update) in EntryKind::Update.decode_entries::<Update>(recovered) {
+            update.is_saved = update.reference().is_some_and(|reference| recorded.is_below_end(reference.slot));
+            outbox.index_update(number, update);
         }
-        Some(pending)
+        for &key in &recovered.blob_keys {
+            match outbox.updates.get_mut(&key.number) {
+                Some(update) => update.has_mirror |= key == EntryKind::Mirror.to_key(key.number),
+                None => log.append(Record::Blob(key, None)),
+            }
+        }
+        outbox
     }
 
-    pub fn first_unsent(&self) -> Option<&Pending> {
-        self.messages.get(self.unsent.first()?)
+    pub fn get(&self, number: Number) -> &Update {
+        &self.updates[&number]
     }
 
-    /// Returns the number of chains with sent messages, other than that of `seq`.
-    pub fn count_other_chains(&self, seq: Seq) -> u64 {
-        self.in_flight_chains.keys().filter(|&&chain| chain != seq.with_index(0)).count() as u64
+    pub fn iter(&self) -> impl Iterator<Item = (Number, &Update)> {
+        self.updates.iter().map(|(&number, update)| (number, update))
     }
 
-    pub fn record_sending(&mut self, now: Duration, seq: Seq, cost: f64) {
-        if let Some(pending) = self.messages.get_mut(&seq).filter(|_| self.unsent.remove(&seq)) {
-            self.in_flight.add_message(pending.header.message_size());
-            self.in_flight_cost += cost;
-            *self.in_flight_chains.entry(seq.with_index(0)).or_default() += 1;
-            pending.sending = Some(Sending { at: now, cost, in_flight_cost: self.in_flight_cost });
+    /// The number of queued and pending updates, and the size of their payloads.
+    pub fn get_unsaved_size(&self) -> (usize, usize) {
+        (self.unsaved.len(), self.unsaved_bytes)
+    }
+
+    pub fn get_oldest_unsaved(&self) -> Option<&Update> {
+        Some(self.get(*self.unsaved.first()?))
+    }
+
+    pub fn count_failed(&self) -> usize {
+        self.updates.len() - self.queued.len() - self.signed.len()
+    }
+
+    pub fn iter_queued(&self) -> impl Iterator<Item = Number> + '_ {
+        self.queued.iter().copied()
+    }
+
+    /// The pending and saved updates whose `origin_seq` is above `start`, in order.
+    pub fn iter_signed(&self, start: Option<Seq>) -> impl DoubleEndedIterator<Item = (Number, &Header)> {
+        let numbers = self.signed.range((start.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        numbers.filter_map(|(_, &number)| Some((number, self.get(number).header()?)))
+    }
+
+    pub fn has_signed(&self) -> bool {
+        !self.signed.is_empty()
+    }
+
+    /// Returns the pending or saved update at `seq`.
+    pub fn find_by_seq(&self, seq: Seq) -> Option<(Number, &Header)> {
+        let number = *self.signed.get(&seq)?;
+        Some((number, self.get(number).header()?))
+    }
+
+    /// Finds a signed update in any state.
+    pub fn find_by_id(&self, id: crate::types::MessageId) -> Option<Number> {
+        self.by_id.get(&id).copied()
+    }
+
+    pub fn iter_by_key(&self, key_hash: KeyHash) -> impl DoubleEndedIterator<Item = (Number, &Update)> {
+        self.by_key.range((key_hash, 0)..=(key_hash, Number::MAX)).map(|&(_, number)| (number, self.get(number)))
+    }
+
+    pub fn insert(&mut self, log: &mut Log, mut update: Update, payload: Option<&[u8]>) -> Number {
+        let number = self.next_number;
+        if payload.is_some() {
+            log.append(Record::Blob(EntryKind::Update.to_key(number), payload));
+        }
+        update.batch = log.set_entry(EntryKind::Update.to_key(number), &update);
+        self.index_update(number, update);
+        number
+    }
+
+    /// Changes an update, and writes it to the log.
+    pub fn modify(&mut self, log: &mut Log, number: Number, change: impl FnOnce(&mut Update)) {
+        let mut update = self.unindex_update(number);
+        change(&mut update);
+        update.batch = log.set_entry(EntryKind::Update.to_key(number), &update);
+        self.index_update(number, update);
+    }
+
+    /// The record of the delivery or the gap must follow in the same batch.
+    pub fn mark_saved(&mut self, log: &mut Log, number: Number) {
+        let update = self.unindex_update(number);
+        self.index_update(number, Update { is_saved: true, batch: log.request_sync(), ..update });
+    }
+
+    pub fn remove(&mut self, log: &mut Log, number: Number) -> Update {
+        let update = self.unindex_update(number);
+        log.append(Record::Entry(EntryKind::Update.to_key(number), None));
+        log.append(Record::Blob(EntryKind::Update.to_key(number), None));
+        if update.has_mirror {
+            log.append(Record::Blob(EntryKind::Mirror.to_key(number), None));
+        }
+        update
+    }
+
+    /// Returns `None` if every copy is damaged.
+    pub fn read_payload(&self, log: &mut Log, number: Number) -> Option<Bytes> {
+        let update = self.get(number);
+        (log.storage.read_blob(EntryKind::Update.to_key(number)))
+            .or_else(|| log.storage.read_blob(EntryKind::Mirror.to_key(number)))
+            .or_else(|| Some(log.storage.read_message(update.reference()?)?.payload()))
+    }
+
+    pub fn read_original(&self, log: &mut Log, number: Number) -> Option<Message> {
+        let header = self.get(number).header()?;
+        Message::decode([&header.bytes()[..], &self.read_payload(log, number)?].concat().into()).ok()
+    }
+
+    /// Writes a second copy of the payloads that have waited for [`MIRROR_DELAY`]. `saved_at` is the time of the last
+    /// delivery, which shows that the outbox is merely long.
+    pub fn write_mirrors(&mut self, log: &mut Log, now: Duration, saved_at: Duration) {
+        if now < saved_at + MIRROR_DELAY {
+            return;
+        }
+        for number in Vec::from_iter(self.unsaved.range(self.next_mirror_number..).copied().take(MAX_MIRRORS_PER_PASS))
+        {
+            let update = self.get(number);
+            if update.accepted_at.is_some_and(|accepted_at| now < accepted_at.monotonic + MIRROR_DELAY) {
+                return;
+            }
+            if let Some(payload) = (!update.has_mirror).then(|| self.read_payload(log, number)).flatten() {
+                log.append(Record::Blob(EntryKind::Mirror.to_key(number), Some(&payload)));
+                log.request_sync();
+                self.updates.entry(number).and_modify(|update| update.has_mirror = true);
+            }
+            self.next_mirror_number = number + 1;
         }
     }
 
-    pub fn get_mut(&mut self, seq: Seq) -> Option<&mut Pending> {
-        self.messages.get_mut(&seq)
-    }
-
-    pub fn iter_by_key(&self, key_hash: KeyHash) -> impl DoubleEndedIterator<Item = &Pending> + Clone {
-        self.by_key.range((key_hash, Seq(0))..=(key_hash, Seq(u64::MAX))).map(|(_, seq)| &self.messages[seq])
-    }
-
-    pub fn set_has_saved_copy(&mut self, seq: Seq, has_saved_copy: Option<bool>) {
-        self.get_mut(seq).into_iter().for_each(|pending| pending.has_saved_copy = has_saved_copy);
-    }
-
-    /// Returns the first message of a client with the latest use of the key, or else the last restored one. The copy of a
-    /// stranded update can have an earlier use.
-    pub fn find_by_key(&self, key_hash: KeyHash) -> Option<&Pending> {
-        let copies = self.iter_by_key(key_hash);
-        let mut from_client = copies.clone().filter(|pending| pending.is_from_client);
-        match from_client.clone().max_by_key(|pending| pending.header.timestamp_micros()) {
-            Some(latest) => from_client.find(|pending| is_signed_again(&pending.header, &latest.header)),
-            None => copies.clone().next_back(),
+    fn index_update(&mut self, number: Number, update: Update) {
+        self.next_number = self.next_number.max(number + 1);
+        self.by_key.insert((update.outbox_id().key_hash, number));
+        self.by_id.extend(update.reference().map(|reference| (reference.id, number)));
+        match (update.failure, update.reference()) {
+            (Some(_), _) => {}
+            (None, None) => _ = self.queued.insert(number),
+            (None, Some(reference)) => _ = self.signed.insert(reference.slot.seq, number),
         }
+        if matches!(update.state(), UpdateState::Queued | UpdateState::Pending) {
+            self.unsaved.insert(number);
+            self.unsaved_bytes += update.payload_size();
+        }
+        self.updates.insert(number, update);
     }
 
-    pub fn find_by_id(&self, id: MessageId) -> Option<&Pending> {
-        self.messages.get(self.by_id.get(&id)?)
-    }
-
-    /// Iterates over `last` and its pending ancestors, in descending order.
-    pub fn iter_chain<'a>(&'a self, last: Option<&'a Pending>) -> impl Iterator<Item = &'a Pending> {
-        std::iter::successors(last, |pending| self.find_by_id(pending.header.prev()?.id))
-    }
-
-    pub fn range(&self, range: impl RangeBounds<Seq>) -> impl DoubleEndedIterator<Item = &Pending> {
-        self.messages.range(range).map(|(_, pending)| pending)
+    fn unindex_update(&mut self, number: Number) -> Update {
+        let update = self.updates.remove(&number).expect("a number comes from this outbox");
+        self.by_key.remove(&(update.outbox_id().key_hash, number));
+        self.queued.remove(&number);
+        if let Some(reference) = update.reference() {
+            self.by_id.remove(&reference.id);
+            if update.failure.is_none() {
+                self.signed.remove(&reference.slot.seq);
+            }
+        }
+        if self.unsaved.remove(&number) {
+            self.unsaved_bytes -= update.payload_size();
+        }
+        update
     }
 }

@@ -1,67 +1,257 @@
-//! Recognizes an identical retry whose links no longer resolve to the messages that its update cites.
-//!
-//! A client may cite an outbox id, an alias or a message that is signed again later. Retention can remove what leads
-//! from such an id to the first copy before the key of the citing update expires, so the log keeps the request's digest.
+//! Accepts, finds and deletes the updates of clients.
 
-use super::updates::find_reference;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::api::*;
+use super::keys::SameUpdate;
+use super::outbox::{Body, Number, Request, Update};
+use super::{Context, MAX_OUTBOX_BYTES, MAX_OUTBOX_MESSAGES, Publisher, is_recorded};
 use crate::durability::Log;
-use crate::engine::{PublishError, Published};
-use crate::message::{Content, Header, UpdateDigest};
-use crate::storage::{Record, SavedKey, derive_content_key};
-use crate::types::{KeyHash, MessageId, MessageRef};
+use crate::flow::Rate;
+use crate::message::{OutboxId, check_limits, compute_request_digest};
+use crate::recorded::RecordedUpdates;
+use crate::roster::Quota;
+use crate::stability::Subject;
+use crate::storage::{Found, Lookup};
+use crate::types::{MessageId, MessageRef};
 
-/// Records that `message` carries the update of the request with `request_digest`.
-pub fn save_request(log: &mut Log, request_digest: UpdateDigest, message: MessageRef) {
-    save_reference(log, derive_request_key(request_digest, message.id), message);
+/// For this long after an overload, an outbox of so many send windows grows only at this rate.
+pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
+const OVERLOAD_WINDOW_COUNT: f64 = 2.0;
+const OVERLOAD_RATE: Rate = Rate::new(Quota::DEFAULT.bytes_per_second as f64, 128e3);
+
+/// A request whose key and links have been looked up.
+pub enum Checked {
+    Repeated(UpdateStatus),
+    New(NewUpdate),
 }
 
-/// Records that `copy` answers the requests of `original` too.
-pub fn inherit_requests(log: &mut Log, original: &Header, copy: MessageRef) {
-    if original.links().len() > 0 && original.slot() < copy.slot {
-        save_reference(log, derive_predecessor_key(copy.id), original.reference());
+pub struct NewUpdate {
+    request: Box<Request>,
+    payload: Bytes,
+    may_queue: bool,
+    unknown_link: Option<MessageId>,
+}
+
+impl Publisher {
+    /// Does all the reads for a request, and changes nothing, so a failed read needs no undo.
+    pub fn check_request(&self, context: &mut Context<'_>, request: PublishRequest) -> Result<Checked, PublishError> {
+        check_limits(request.payload.len(), request.links.len(), request.content_type.as_bytes())?;
+        let may_queue = request.may_queue;
+        let (mut request, payload) = split_request(request, context.now.unix_micros);
+        let unknown_link = self.resolve_links(context.log, context.recorded, &mut request.links);
+        Ok(match self.find_same_update(context.log, &request, None)? {
+            Some(SameUpdate::InOutbox(number)) => Checked::Repeated(self.get_status(number)),
+            Some(SameUpdate::InLog(key)) => Checked::Repeated(self.to_key_status(context.log, context.recorded, &key)),
+            None => Checked::New(NewUpdate { request, payload, may_queue, unknown_link }),
+        })
     }
-}
 
-/// Returns whether the request with `request_digest` was answered with `message`, or with one that it has replaced.
-pub fn has_request(log: &mut Log, request_digest: UpdateDigest, mut message: MessageRef) -> bool {
-    while find_reference(log, derive_request_key(request_digest, message.id)).is_none() {
-        let Some(predecessor) = find_reference(log, derive_predecessor_key(message.id)) else { return false };
-        message = predecessor;
-    }
-    true
-}
-
-/// Compares `content`, which cites `unknown_link`, with the message `fetched`, whose request this log has not recorded.
-/// Returns `None` if they differ. A lost disk may have resolved `unknown_link` to any message, so other link ids prove
-/// no difference.
-pub fn match_fetched(
-    log: &mut Log,
-    content: &Content,
-    unknown_link: MessageId,
-    fetched: Published,
-) -> Result<Option<Published>, PublishError> {
-    if let Some(message) = log.storage.read_message(fetched.reference) {
-        let link_ids = Vec::from_iter(message.header().links().map(|link| link.id));
-        let digest = message.header().compute_update_digest(link_ids.iter().copied());
-        if content.request_digest == Some(digest) {
-            return Ok(Some(fetched));
+    /// Returns why this node cannot accept `update` now or at all.
+    pub fn check_new_update(&self, context: &mut Context<'_>, update: &NewUpdate) -> Result<(), PublishError> {
+        self.check_signing_key(context.rosters, context.evidence)?;
+        if context.is_recovering && !update.may_queue {
+            return Err(PublishError::Recovering);
         }
-        if content.links.len() != link_ids.len() || content.compute_update_digest(link_ids) != digest {
-            return Ok(None);
+        match update.unknown_link {
+            Some(id) if self.is_history_known => return Err(PublishError::UnknownLink(id)),
+            Some(_) if !update.may_queue => return Err(PublishError::HistoryUnknown),
+            _ => {}
+        }
+        // The fence checks the keys of the updates that are queued until then.
+        self.tip.map_or(Ok(()), |_| self.check_horizon(context.log, update.request.first_attempt_micros))?;
+        let (message_count, byte_count) = self.outbox.get_unsaved_size();
+        if message_count >= MAX_OUTBOX_MESSAGES || byte_count >= MAX_OUTBOX_BYTES {
+            let (max_messages, max_bytes) = (MAX_OUTBOX_MESSAGES, MAX_OUTBOX_BYTES);
+            return Err(PublishError::OutboxFull { message_count, byte_count, max_messages, max_bytes });
+        }
+        Ok(())
+    }
+
+    /// Adds a checked update to the outbox, signed if nothing makes it wait.
+    pub fn accept_update(
+        &mut self,
+        context: &mut Context<'_>,
+        update: NewUpdate,
+    ) -> Result<UpdateStatus, PublishError> {
+        let NewUpdate { request, payload, .. } = update;
+        if !self.try_admit(context, payload.len()) {
+            return Err(PublishError::Overloaded);
+        }
+        let key_hash = request.key_hash;
+        for link in request.links.iter().filter_map(|link| link.update).filter(|&link| self.needs_stability(link)) {
+            context.stability.request(context.now.monotonic, Subject::Update, link.slot);
+        }
+        let is_next = self.outbox.iter_queued().next().is_none() && self.can_sign(context);
+        let links = is_next.then(|| self.poll_links(context, &request, None).ok()).flatten().flatten();
+        let body = match links {
+            Some(links) => Body::Signed(self.sign_original(context, &request, links, payload.clone())),
+            None => Body::Unsigned(request),
+        };
+        let mut update = Update::new(body, true);
+        update.accepted_at = Some(self.get_times(context.now.monotonic));
+        let number = self.outbox.insert(context.log, update, Some(&payload));
+        self.remove_failed(context.log, key_hash);
+        Ok(self.get_status(number))
+    }
+
+    /// Storing what cannot be sent would take the CPU and the disk that the deliveries need. The limit lasts while it
+    /// refuses anything, because the refused requests would overload the node again.
+    fn try_admit(&mut self, context: &Context<'_>, payload_size: usize) -> bool {
+        let (now, limits, (message_count, byte_count)) =
+            (context.now.monotonic, context.limits, self.get_outbox_size());
+        let outbox_cost = (message_count as f64 * limits.get_cost(0)).max(byte_count as f64);
+        let is_refused = !context.is_disconnected
+            && !context.is_recovering
+            && now < self.limited_until
+            && outbox_cost >= OVERLOAD_WINDOW_COUNT * self.flight.get_window_size(now, limits)
+            && !self.overload_bucket.try_take(now, OVERLOAD_RATE, limits.get_cost(payload_size));
+        if is_refused {
+            self.limited_until = now + OVERLOAD_MEMORY;
+        }
+        !is_refused
+    }
+
+    pub(super) fn remove_failed(&mut self, log: &mut Log, key_hash: crate::types::KeyHash) {
+        let failed = self.outbox.iter_by_key(key_hash).filter(|(_, update)| update.failure.is_some());
+        for number in Vec::from_iter(failed.map(|(number, _)| number)) {
+            self.outbox.remove(log, number);
         }
     }
-    Err(PublishError::UnverifiableRetry { id: fetched.reference.id, unknown_link })
+
+    /// Looks up the originals that `links` name, and returns the id of one that is neither known nor queued.
+    pub(super) fn resolve_links(
+        &self,
+        log: &mut Log,
+        recorded: &RecordedUpdates,
+        links: &mut [Link],
+    ) -> Option<MessageId> {
+        let mut unknown_link = None;
+        for link in links {
+            let own = self
+                .find_in_outbox(link.update.map_or(link.id, |update| update.id))
+                .map(|number| self.outbox.get(number));
+            if let Some(update) = own.filter(|update| update.failure.is_none()) {
+                link.update = update.reference();
+                continue;
+            }
+            let update = link.update.or_else(|| match OutboxId::parse(link.id) {
+                Some(outbox_id) => Some(self.find_by_outbox_id(log, outbox_id).filter(|_| own.is_none())?.reference),
+                None => log.storage.find_update(link.id),
+            });
+            let update = update.or_else(|| self.find_replacement(log, link.id));
+            link.update = update.filter(|&update| {
+                let is_pending =
+                    self.outbox.find_by_seq(update.slot.seq).is_some_and(|(_, own)| own.reference() == update);
+                is_pending || (is_recorded(recorded, update) && !has_other_id(log, update))
+            });
+            unknown_link = unknown_link.or(link.update.is_none().then_some(link.id));
+        }
+        unknown_link
+    }
+
+    /// Finds an update by its message id, or the latest one with an outbox id.
+    fn find_in_outbox(&self, id: MessageId) -> Option<Number> {
+        let Some(outbox_id) = OutboxId::parse(id) else { return self.outbox.find_by_id(id) };
+        let matching =
+            self.outbox.iter_by_key(outbox_id.key_hash).filter(|(_, update)| update.outbox_id().matches(outbox_id));
+        matching.max_by_key(|&(number, update)| (update.is_from_client, number)).map(|(number, _)| number)
+    }
+
+    pub fn find_update(&self, context: &mut Context<'_>, id: MessageId) -> Option<UpdateStatus> {
+        let (log, recorded) = (&mut *context.log, context.recorded);
+        if let Some(number) = self.find_in_outbox(id) {
+            return Some(self.get_status(number));
+        }
+        if let Some(outbox_id) = OutboxId::parse(id)
+            && let Some(key) = self.find_by_outbox_id(log, outbox_id)
+        {
+            let status = self.to_key_status(log, recorded, &key);
+            return Some(UpdateStatus { outbox_id, ..status });
+        }
+        let original = self.find_replacement(log, id)?;
+        self.outbox.find_by_id(original.id).map(|number| self.get_status(number)).or_else(|| {
+            let outbox_id = OutboxId::from_header(log.storage.read_message(original)?.header());
+            let (reference, batch) = (Some(original), log.request_sync());
+            Some(UpdateStatus { outbox_id, reference, state: UpdateState::Saved, is_provisional: false, batch })
+        })
+    }
+
+    /// Lists the failed, then the pending and then the queued updates.
+    pub fn list_entries(&self) -> Vec<OutboxEntry> {
+        let failed = self.outbox.iter().filter(|(_, update)| update.failure.is_some()).map(|(number, _)| number);
+        let numbers =
+            failed.chain(self.outbox.iter_signed(None).map(|(number, _)| number)).chain(self.outbox.iter_queued());
+        let is_listed = |update: &Update| update.is_from_client && update.state() != UpdateState::Saved;
+        numbers.filter(|&number| is_listed(self.outbox.get(number))).map(|number| self.to_entry(number)).collect()
+    }
+
+    pub fn read_entry(&self, log: &mut Log, outbox_id: OutboxId) -> Option<(OutboxEntry, Option<Bytes>)> {
+        let number = self.find_in_outbox(outbox_id.to_id())?;
+        Some((self.to_entry(number), self.outbox.read_payload(log, number)))
+    }
+
+    fn to_entry(&self, number: Number) -> OutboxEntry {
+        let update = self.outbox.get(number);
+        let (link_ids, content_type) = match &update.body {
+            Body::Signed(header) => (header.links().map(|link| link.id).collect(), header.content_type()),
+            Body::Unsigned(request) => {
+                let link_ids = request.links.iter().map(|link| link.update.map_or(link.id, |update| update.id));
+                (link_ids.collect(), request.content_type.as_str())
+            }
+            Body::Unreadable(..) => (Vec::new(), ""),
+        };
+        OutboxEntry {
+            status: self.get_status(number),
+            timestamp_micros: update.timestamp_micros(),
+            link_ids,
+            content_type: content_type.to_owned(),
+            payload_size: update.payload_size(),
+        }
+    }
+
+    /// Removes a queued or failed update. Returns the batch that makes that durable too.
+    pub fn delete_update(&mut self, log: &mut Log, outbox_id: OutboxId) -> Option<(Deletion, u64)> {
+        let number = self.find_in_outbox(outbox_id.to_id())?;
+        let update = self.outbox.get(number);
+        // Without a client's key, a request of this process has had no earlier attempt.
+        let is_first_attempt = |request: &Request| update.accepted_at.is_some() && request.bare_key_hash.is_none();
+        let was_never_sent = match update.state() {
+            UpdateState::Pending | UpdateState::Saved => return None,
+            UpdateState::Queued => self.tip.is_some() || update.request().is_some_and(is_first_attempt),
+            UpdateState::Failed(FailureCause::UnknownOutcome | FailureCause::Overtaken | FailureCause::Damaged) => {
+                false
+            }
+            UpdateState::Failed(_) => update.reference().is_none() && self.tip.is_some(),
+        };
+        self.outbox.remove(log, number);
+        Some((if was_never_sent { Deletion::NeverSent } else { Deletion::OutcomeUnknown }, log.request_sync()))
+    }
 }
 
-fn save_reference(log: &mut Log, key_hash: KeyHash, reference: MessageRef) {
-    log.append(Record::SavedKey(SavedKey::from_reference(key_hash, reference)));
-    log.request_sync();
+pub(super) fn split_request(request: PublishRequest, timestamp_micros: u64) -> (Box<Request>, Bytes) {
+    let PublishRequest {
+        key_hash, bare_key_hash, links, content_type, attributes, payload, first_attempt_micros, ..
+    } = request;
+    let (payload_hash, link_ids) = (blake3::hash(&payload).into(), Vec::from_iter(links.iter().map(|link| link.id)));
+    let request = Request {
+        key_hash,
+        bare_key_hash,
+        digest: compute_request_digest(key_hash, payload_hash, &content_type, &link_ids, &attributes),
+        links,
+        content_type,
+        attributes,
+        payload_size: payload.len(),
+        payload_hash,
+        timestamp_micros,
+        first_attempt_micros,
+    };
+    (Box::new(request), payload)
 }
 
-fn derive_request_key(request_digest: UpdateDigest, id: MessageId) -> KeyHash {
-    derive_content_key(blake3::keyed_hash(&id.0, &request_digest).into())
-}
-
-fn derive_predecessor_key(id: MessageId) -> KeyHash {
-    derive_content_key(blake3::keyed_hash(&id.0, b"predecessor").into())
+/// A caller takes a link from the log, so this check of its id reads no file.
+fn has_other_id(log: &mut Log, link: MessageRef) -> bool {
+    matches!(log.storage.try_look_up(Lookup::Update(link)), Ok(Found::Reference(recorded)) if recorded != link)
 }

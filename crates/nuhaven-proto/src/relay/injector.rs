@@ -203,6 +203,10 @@ impl Injector {
         (roots, Class::Inject)
     }
 
+    pub fn contains(&self, seq: Seq) -> bool {
+        self.pending.contains_key(&seq) || self.voted.contains_key(&seq)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty() && self.voted.is_empty()
     }

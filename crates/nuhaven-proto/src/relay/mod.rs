@@ -348,9 +348,14 @@ impl Relay {
         arrivals
     }
 
-    /// Returns the time near `unix_micros` that selects a working route.
-    pub fn choose_timestamp(&self, now: Duration, unix_micros: u64, rng: &mut ChaCha12Rng) -> u64 {
-        self.topology.adjust_timestamp(unix_micros, self.injector.choose_route(now, &self.topology, rng))
+    /// Returns a working route for a message of this node.
+    pub fn choose_route(&self, now: Duration, rng: &mut ChaCha12Rng) -> Route {
+        self.injector.choose_route(now, &self.topology, rng)
+    }
+
+    /// Returns whether [`Self::list_retries`] tracks this node's message with `seq`.
+    pub fn is_injecting(&self, seq: crate::types::Seq) -> bool {
+        self.injector.contains(seq)
     }
 
     /// Returns another route if the one that was chosen when the message was signed has failed since.

@@ -88,14 +88,9 @@ impl Topology {
         stripe + self.stripe_count() * (group % self.group_count)
     }
 
-    /// A sender selects the first route of a message with the lowest digits of its timestamp.
+    /// Returns the first route of a message, which its sender has selected.
     pub fn get_message_route(&self, header: &Header) -> Route {
-        (header.timestamp_micros() % self.route_count() as u64) as usize
-    }
-
-    /// Returns the time near `unix_micros` that selects `route`.
-    pub fn adjust_timestamp(&self, unix_micros: u64, route: Route) -> u64 {
-        (unix_micros - unix_micros % self.route_count() as u64).saturating_add(route as u64)
+        usize::from(header.route_hint()) % self.route_count()
     }
 
     /// Returns the route of which `member` is a root.

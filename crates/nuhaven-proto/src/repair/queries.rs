@@ -194,10 +194,6 @@ impl Queries {
         false
     }
 
-    pub fn add_requests(&mut self, requests: Vec<(MemberId, Slot)>) {
-        requests.into_iter().for_each(|(member, slot)| _ = self.requests.entry(member).or_default().insert(slot));
-    }
-
     pub fn record_history(&mut self, message_size: usize) {
         self.unconfirmed_bytes += message_size;
     }

@@ -24,8 +24,6 @@ pub struct RosterConfirmation {
     retry_timer: Timer,
     /// The highest version that a quorum is known to hold.
     pub quorum_version: u16,
-    /// Other members may have delivered this node's pending messages during the outage, without its knowledge.
-    pub may_lack_own_deliveries: bool,
 }
 
 impl RosterConfirmation {
@@ -33,13 +31,7 @@ impl RosterConfirmation {
     pub const TIMEOUT: Duration = Duration::from_secs(2);
 
     pub fn new(now: Duration) -> Self {
-        Self {
-            started_at: Some(now),
-            answers: BTreeMap::new(),
-            retry_timer: Timer::default(),
-            quorum_version: 0,
-            may_lack_own_deliveries: true,
-        }
+        Self { started_at: Some(now), answers: BTreeMap::new(), retry_timer: Timer::default(), quorum_version: 0 }
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -61,10 +53,6 @@ impl RosterConfirmation {
         if self.started_at.is_none_or(|started_at| probed_at.as_micros() >= started_at.as_micros()) {
             self.answers.insert(member, roster);
         }
-    }
-
-    pub fn has_answer(&self, member: MemberId) -> bool {
-        self.answers.contains_key(&member)
     }
 
     pub fn retain_answers(&mut self, is_retained: impl Fn(MemberId) -> bool) {

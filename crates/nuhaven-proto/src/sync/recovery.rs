@@ -1,13 +1,9 @@
-//! The phases of a start. A process cannot tell a restart from a restored or empty disk, so before it votes or signs:
+//! The phases of a start. A process cannot tell a restart from a restored or empty disk, so before it votes or fences:
 //!
 //! 1. A quorum of its sample sends its whole state.
 //! 2. It delivers what an honest member reported as delivered.
-//! 3. It asks once more for what single members reported or voted for, and for its own messages that they hold. One of
-//!    those may have been confirmed as saved, and a fork would reorder it.
-//! 4. It gets the own messages that an honest member has committed. A saved one is among them. It votes meanwhile, because
-//!    they may need its vote, and continues without one that no member serves for [`crate::publisher::HOLDER_TIMEOUT`].
-//!    A member that claims a commit vote for another one counts toward the quorum of phase 1 only once that has arrived.
-//! 5. The result is on disk, and so readable by clients.
+//! 3. It asks once more for what single members reported or voted for.
+//! 4. The result is on disk, and so readable by clients.
 //!
 //! If phase 2 waits only for pruned history, the process fetches what single members vote for, and then already votes.
 
@@ -21,8 +17,6 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Bounds phase 3, in which liars can report anything.
 const HINT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_HINT_ATTEMPTS: u8 = 2;
-/// The highest incarnations to restore. With a stolen key, a peer can show any number.
-const MAX_OWN_TIPS: usize = 64;
 
 #[derive(Default)]
 pub struct Recovery {
@@ -33,43 +27,19 @@ pub struct Recovery {
     hints_started_at: Option<Duration>,
     hints_sent_at: Option<Duration>,
     hint_attempts: BTreeMap<(MemberId, Slot), u8>,
-    /// For each incarnation of this node, the highest slot that a member has shown, and that member.
-    own_tips: BTreeMap<Slot, (Slot, MemberId)>,
     /// The unbound votes at the start of phase 3. An earlier process of this node has voted for no later message.
     pub claimed_tips: Option<Vec<(MemberId, Slot)>>,
-    /// The slots of phase 4.
-    pub committed_tips: Option<Vec<Slot>>,
-    /// The time since which one of those slots has awaited a message that no member serves, without an outage of this node.
-    pub unavailable_since: Option<Duration>,
-    /// The time since which the quorum has needed members that claim a commit vote for a missing own message.
-    pub claimed_since: Option<Duration>,
     pub final_batch: Option<u64>,
-    /// Set once every pending target of phase 2 waits for pruned history, or phase 4 waits.
+    /// Set once every pending target of phase 2 waits for pruned history.
     pub may_vote: bool,
 }
 
 impl Recovery {
-    pub fn record_own_tip(&mut self, slot: Slot, holder: MemberId) {
-        let tip = self.own_tips.entry(slot.chain()).or_insert((slot, holder));
-        *tip = (slot, holder).max(*tip);
-        if self.own_tips.len() > MAX_OWN_TIPS {
-            self.own_tips.pop_first();
-        }
-    }
-
     /// Phase 3 runs in full once phase 2 is complete, even if it has already run while that waited for pruned history.
     pub fn start_hints(&mut self, are_targets_delivered: bool) {
         if std::mem::replace(&mut self.were_targets_delivered, are_targets_delivered) != are_targets_delivered {
-            self.repeat_hints();
+            (self.hints_started_at, self.hints_sent_at, self.hint_attempts, self.claimed_tips) = Default::default();
         }
-    }
-
-    pub fn repeat_hints(&mut self) {
-        (self.hints_started_at, self.hints_sent_at, self.hint_attempts, self.claimed_tips) = Default::default();
-    }
-
-    pub fn list_own_tips(&self) -> impl Iterator<Item = (Slot, MemberId)> + '_ {
-        self.own_tips.values().copied()
     }
 
     /// The slots of phase 2. Empty until phase 1 is complete.
@@ -125,14 +95,6 @@ impl Recovery {
 mod tests {
     use super::*;
     use crate::test_support::create_slot;
-
-    #[test]
-    fn only_the_highest_own_tips_are_kept() {
-        let mut recovery = Recovery::default();
-        let slots: Vec<_> = (0..3 * MAX_OWN_TIPS as u32).map(|incarnation| create_slot(0, incarnation, 0)).collect();
-        slots.iter().rev().for_each(|&slot| recovery.record_own_tip(slot, MemberId(1)));
-        assert!(recovery.list_own_tips().map(|(slot, _)| slot).eq(slots[2 * MAX_OWN_TIPS..].iter().copied()));
-    }
 
     #[test]
     fn liar_delays_the_recovery_by_two_attempts() {

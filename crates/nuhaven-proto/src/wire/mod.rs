@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use steps::{PendingSenders, Step};
 pub use tag::{TagKey, TagSeed, TagSize};
 
+pub use crate::fence::{FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, SignedRequest};
 use crate::roster::{RosterDigest, RosterPacket};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 
@@ -25,6 +26,8 @@ pub const MAX_QUERY_SLOTS: usize = 256;
 pub const MAX_ANSWER_VOTES: usize = 64;
 /// A [`Packet::Search`] with this many ranges fits one datagram.
 pub const MAX_SEARCH_RANGES: usize = 64;
+/// A [`Packet::StabilityReports`] with this many chains fits one datagram.
+pub const MAX_STABILITY_SLOTS: usize = 64;
 /// Bounds the parts of one searched range in [`Packet::Holdings`].
 pub const MAX_HELD_RUNS: usize = 8;
 
@@ -65,6 +68,10 @@ pub enum Packet {
     Chains(Vec<MessageRef>),
     /// Like `Pull`, but each response ends before its payload.
     HeaderPull(Vec<Target>),
+    Fence(Box<FencePacket>),
+    /// Asks how far the receiver has come in the chain of each slot.
+    StabilityQuery(Vec<Slot>),
+    StabilityReports(Vec<ChainReport>),
 }
 
 impl Packet {
@@ -87,6 +94,11 @@ impl Packet {
             Self::Unavailable(slots) => slots.len() <= MAX_PULL_TARGETS,
             Self::Search(search) => search.ranges.len() <= MAX_SEARCH_RANGES,
             Self::Holdings(holdings) => holdings.ranges.len() <= MAX_SEARCH_RANGES * MAX_HELD_RUNS,
+            Self::Fence(packet) => {
+                !matches!(&**packet, FencePacket::Reply(reply) if reply.slots.len() > MAX_REPLY_SLOTS)
+            }
+            Self::StabilityQuery(slots) => slots.len() <= MAX_STABILITY_SLOTS,
+            Self::StabilityReports(reports) => reports.len() <= MAX_STABILITY_SLOTS,
             _ => true,
         }
     }
@@ -106,8 +118,6 @@ pub struct Probe {
     pub roster: RosterSummary,
     /// Differs at every start of the prober.
     pub stream: u32,
-    /// Asks for [`ProbeReply::latest_header`].
-    pub is_recovering: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,8 +129,6 @@ pub struct ProbeReply {
     /// If false, the responder sends no frames of [`StreamKind::Votes`].
     pub is_voting: bool,
     pub evidence_digest: u64,
-    /// The highest undelivered header signed by the prober that the responder holds.
-    pub latest_header: Option<Bytes>,
 }
 
 /// Subscribes to a stream, which ends a subscription to the other kind, and asks for a [`MergedFrame`].
@@ -158,6 +166,16 @@ impl Answer {
         self.votes.len() <= MAX_ANSWER_VOTES
             && self.votes.iter().all(|(reference, _)| reference.slot.chain() == self.slot.chain())
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainReport {
+    /// The slot at index 0.
+    pub chain: Slot,
+    /// The number of its slots that are delivered or inside a gap.
+    pub delivered_end: u32,
+    /// The number of its originals that are recorded, also through carriers, or inside a gap.
+    pub recorded_end: u32,
 }
 
 /// The pruned prefix of a chain.

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::keys::NodeKey;
+use crate::keys::{NodeKey, verify_signature};
 use crate::message::Message;
 use crate::types::MessageId;
 
@@ -26,9 +26,7 @@ impl Reroute {
     }
 
     pub fn is_valid(&self, signing_key: [u8; 32], id: MessageId) -> bool {
-        let digest = compute_digest(id, self.route, self.nonce);
-        ed25519_zebra::VerificationKey::try_from(signing_key)
-            .is_ok_and(|key| key.verify(&self.signature.into(), &digest).is_ok())
+        verify_signature(signing_key, &compute_digest(id, self.route, self.nonce), self.signature)
     }
 }
 

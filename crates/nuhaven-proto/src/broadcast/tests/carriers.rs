@@ -284,7 +284,7 @@ fn seq_is_kept_only_while_all_pairs_of_versions_overlap() {
     let (mut node, mut versions) = (TestNode::new(100), vec![create_signed_roster(100)]);
     for added_count in 0..=3 {
         let next = versions[added_count]
-            .create_successor([0; 32], |draft| (added_count > 0).then(|| add_member(draft)).unwrap_or(()));
+            .create_successor([0; 32], |draft| (0..added_count.min(1)).for_each(|_| add_member(draft)));
         versions.push(next.unwrap());
         let stored = Vec::from_iter(versions.iter().map(|version| version.encode()));
         node.broadcast.handle_rosters(&RosterHistory::new(versions[0].clone(), &stored).unwrap());

@@ -6,9 +6,9 @@ use super::{count_votes, list_references};
 use crate::broadcast::compaction::MAX_LAGGING_COUNT;
 use crate::broadcast::{Broadcast, Ends};
 use crate::message::Header;
-use crate::roster::{Quota, Roster};
+use crate::roster::Quota;
 use crate::sample::Samples;
-use crate::test_support::{TestNode, create_chain, create_key, create_roster, create_slot};
+use crate::test_support::{TestNode, create_chain, create_key, create_slot};
 use crate::types::{MemberId, Votes};
 use crate::votes::Binder;
 
@@ -43,8 +43,9 @@ fn changes_of_a_superseded_chain_do_not_postpone_its_release() {
 #[test]
 fn superseded_chain_without_stored_messages_does_not_block_the_release_of_the_next() {
     let mut node = TestNode::new(10);
-    let [first, second, third] = [1, 2, 3].map(|number| create_chain(create_slot(1, number, 0), None, 1, 0).remove(0));
+    let [first, second, third] = [2, 3, 4].map(|number| create_chain(create_slot(1, number, 0), None, 1, 0).remove(0));
     node.store_headers(&[first.clone(), second.clone()]);
+    node.apply_rules();
     node.broadcast.restore_votes(first.reference(), Votes::READY);
     deliver_message(&mut node, &third);
     [100, 200].into_iter().for_each(|seconds| release_memory_at(&mut node, seconds));

@@ -1,0 +1,269 @@
+//! Routes the fence: other members' requests to the acceptor, and the replies to this node's own to the publisher.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+
+use super::Engine;
+use crate::broadcast::Permission;
+use crate::fence::{Claim, FencePacket, FenceReply, MAX_REPLY_SLOTS, Proposal, Resolution, SignedRequest};
+use crate::flow::Allowances;
+use crate::message::{Header, Message};
+use crate::types::{MemberId, MessageRef};
+use crate::wire::{MAX_PULL_TARGETS, Packet, Target};
+
+/// Added to the round trips between two pulls of what the replies claim.
+const PULL_INTERVAL: Duration = Duration::from_millis(100);
+/// The members that are asked at once for one claimed message.
+const PULL_SOURCE_COUNT: usize = 2;
+
+impl Engine {
+    /// Applies the stored promises to the broadcast.
+    pub(super) fn restore_promises(&mut self) {
+        self.proposer.set_roster(self.rosters.current().roster());
+        for (sender, promise) in self.acceptor.iter_promises() {
+            self.broadcast.set_promise(sender, promise.signing_key, promise.promised.request.term);
+            self.broadcast.set_proposal(sender, promise.accepted.and_then(|accepted| accepted.request.tip));
+        }
+    }
+
+    pub(super) fn handle_fence_packet(&mut self, peer: MemberId, packet: FencePacket) {
+        match packet {
+            FencePacket::Request(signed) => self.handle_fence_request(peer, signed),
+            FencePacket::Reply(reply) => self.handle_fence_reply(peer, reply),
+            FencePacket::Refusal(proof) => {
+                if self.verify_own_request(peer, &proof) {
+                    self.run_publisher(|publisher, context| publisher.handle_request_proof(context, proof.request));
+                }
+            }
+        }
+    }
+
+    /// A node that may have lost its promises answers only once it has caught up. The sender repeats the request.
+    fn handle_fence_request(&mut self, sender: MemberId, signed: SignedRequest) {
+        let (roster, request) = (self.rosters.current().roster(), signed.request);
+        let Some(signing_key) = roster.get_active(sender).map(|member| member.keys.signing) else { return };
+        let (federation, roster_version) = (roster.federation, roster.version);
+        self.roster_sync.handle_advertisement(self.now.monotonic, sender, request.roster_version, &self.rosters);
+        if self.get_permission() == Permission::None || self.durability.is_backlogged() {
+            return;
+        }
+        if self.acceptor.get_promise(sender, signing_key).is_none_or(|promise| promise.promised != signed) {
+            if !self.try_verify(sender, || signed.is_valid(federation, sender, signing_key)) {
+                return;
+            }
+            if let Err(proof) = self.acceptor.try_promise(self.durability.log(), sender, signing_key, signed) {
+                return self.send_fence_answer(sender, FencePacket::Refusal(*proof));
+            }
+            self.broadcast.set_promise(sender, signing_key, request.term);
+            self.proposer.expedite_retry(sender);
+        }
+        let slots = self.list_proposal_slots(sender, signing_key);
+        if let Some(tip) = request.tip.filter(|_| slots.iter().all(|voted| voted.slot.seq.term() <= request.term)) {
+            if let Some(missing) = self.broadcast.find_missing_original(tip) {
+                return self.pull_with_ancestors(sender, missing);
+            }
+            self.acceptor.accept_promised(self.durability.log(), sender);
+            self.broadcast.set_proposal(sender, Some(tip));
+        }
+        let promise = self.acceptor.get_promise(sender, signing_key).expect("it has just been given");
+        let (accepted, previous) = (promise.accepted, promise.previous);
+        let reply = FenceReply { nonce: request.nonce, roster_version, accepted, previous, slots };
+        self.send_fence_answer(sender, FencePacket::Reply(reply));
+    }
+
+    /// Lists the slots of `signing_key` among which is this node's highest proposal by an echo or a delivery.
+    fn list_proposal_slots(&self, sender: MemberId, signing_key: [u8; 32]) -> Vec<MessageRef> {
+        let chains = self.broadcast.frontier().chains_of(sender).rev();
+        let chains = chains.take_while(|chain| self.rosters.get_signing_key(chain.last) == Some(signing_key));
+        let mut tips =
+            Vec::from_iter(chains.filter_map(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? })));
+        let highest_term = tips.iter().map(|tip| tip.slot.seq.term()).max();
+        tips.retain(|tip| Some(tip.slot.seq.term()) == highest_term);
+        // An original follows all earlier updates of its term, whereas later carriers may hold only some of them.
+        let count = tips.iter().position(|tip| !tip.slot.seq.is_carrier()).map_or(tips.len(), |index| index + 1);
+        tips.drain(..count.saturating_sub(MAX_REPLY_SLOTS - 1));
+        tips.truncate(count.min(MAX_REPLY_SLOTS - 1));
+        tips.extend(self.broadcast.find_highest_echo(sender, signing_key));
+        tips
+    }
+
+    /// The answer waits for the sync of the promise. This node's own is implied by its request, which is durable.
+    fn send_fence_answer(&mut self, sender: MemberId, packet: FencePacket) {
+        if sender == self.member_id {
+            self.handle_fence_packet(sender, packet);
+        } else {
+            self.durability.hold_outputs().answers.push((sender, Packet::Fence(Box::new(packet))));
+        }
+    }
+
+    /// Checks a signature at the expense of `peer`.
+    fn try_verify(&mut self, peer: MemberId, verify: impl FnOnce() -> bool) -> bool {
+        let is_charged = peer == self.member_id || self.try_charge(peer, Allowances::SIGNATURE_COST);
+        let is_valid = is_charged && verify();
+        self.counters.invalid_signatures += u64::from(is_charged && !is_valid);
+        is_valid
+    }
+
+    fn verify_own_request(&mut self, peer: MemberId, signed: &SignedRequest) -> bool {
+        let (federation, sender, key) =
+            (self.rosters.current().roster().federation, self.member_id, self.publisher.signing_key());
+        if !self.proposer.is_verified(signed) && self.try_verify(peer, || signed.is_valid(federation, sender, key)) {
+            self.proposer.record_verified(*signed);
+        }
+        self.proposer.is_verified(signed)
+    }
+
+    fn handle_fence_reply(&mut self, peer: MemberId, reply: FenceReply) {
+        let proofs = || reply.accepted.into_iter().chain(reply.previous);
+        if !self.proposer.is_current(&reply)
+            || reply.slots.iter().any(|reference| reference.slot.sender != self.member_id)
+            || !proofs().all(|proof| self.verify_own_request(peer, &proof))
+        {
+            return;
+        }
+        self.roster_sync.handle_advertisement(self.now.monotonic, peer, reply.roster_version, &self.rosters);
+        proofs().for_each(|proof| {
+            self.run_publisher(|publisher, context| publisher.handle_request_proof(context, proof.request))
+        });
+        // The message itself is the proof of a higher term.
+        let higher = reply
+            .slots
+            .iter()
+            .copied()
+            .find(|voted| voted.slot.seq.term() > self.publisher.get_known_term() && self.is_own_key_slot(*voted));
+        higher.into_iter().for_each(|reference| self.pull_with_ancestors(peer, reference));
+        if self.proposer.is_current(&reply) {
+            self.proposer.record_reply(peer, reply);
+        }
+    }
+
+    fn is_own_key_slot(&self, reference: MessageRef) -> bool {
+        self.rosters.get_signing_key(reference.slot) == Some(self.publisher.signing_key())
+    }
+
+    /// Handles a verified message with this node as its sender.
+    pub(super) fn handle_own_message(&mut self, header: &Header) {
+        if self.is_own_key_slot(header.reference()) {
+            let seq = header.slot().seq;
+            // No fence has preceded a message of format 1.
+            let version = (header.is_carrier() || !header.is_format_1()).then_some(seq.roster_version());
+            self.run_publisher(|publisher, context| publisher.handle_term(context, seq.term(), version));
+        }
+    }
+
+    pub(super) fn maintain_fence(&mut self) {
+        let (now, round_trip_time) = (self.now.monotonic, self.liveness.median_round_trip_time());
+        if self.publisher.is_preparing() {
+            self.count_promises();
+        } else if self.proposer.has_accept_quorum() {
+            self.run_publisher(|publisher, context| publisher.finish_accept(context));
+        }
+        if self.get_send_error().is_some() || self.recovery.is_some() {
+            return;
+        }
+        let (durable_batch, is_overdue) = (self.durability.last_durable(), self.publisher.may_be_superseded(now));
+        let Some((signed, members)) = self.proposer.poll_requests(now, round_trip_time, durable_batch, is_overdue)
+        else {
+            return;
+        };
+        self.counters.fence_requests += members.len() as u64;
+        for member in members {
+            if member != self.member_id {
+                self.send_packet(member, &Packet::Fence(Box::new(FencePacket::Request(signed))));
+                continue;
+            }
+            if let Some(tip) = signed.request.tip {
+                let is_missing = |original: MessageRef| original <= tip && !self.broadcast.is_stored(original);
+                let originals = self.publisher.read_pending_originals(self.durability.log(), is_missing);
+                originals.iter().for_each(|original| self.store_own_message(original));
+            }
+            self.handle_fence_request(member, signed);
+        }
+    }
+
+    /// Fetches what the replies to the `Prepare` claim, and ends it once a quorum of them counts.
+    fn count_promises(&mut self) {
+        let claims = self.proposer.list_claims().into_iter();
+        let resolutions = BTreeMap::from_iter(claims.map(|claim| (claim, self.resolve_claim(claim))));
+        let count = self.proposer.count_replies(self.rosters.current_version(), &resolutions);
+        let pull_interval = PULL_INTERVAL + 2 * self.liveness.median_round_trip_time();
+        if !count.missing.is_empty() && self.timers.fence_pull.try_fire(self.now.monotonic, pull_interval) {
+            for (missing, members) in count.missing {
+                for member in Vec::from_iter(members.sample(&mut self.rng, PULL_SOURCE_COUNT).copied()) {
+                    self.pull_with_ancestors(member, missing);
+                }
+            }
+        }
+        if self.has_own_deliveries()
+            && self.run_publisher(|publisher, context| {
+                publisher.poll_prepare(context, count.has_replies, count.has_quorum)
+            })
+        {
+            let tip = self.run_publisher(|publisher, context| publisher.choose_tip(context, count.highest));
+            if let Some(fetched) = self.read_fetched_originals(tip) {
+                self.run_publisher(|publisher, context| publisher.finish_prepare(context, tip, fetched));
+            }
+        }
+    }
+
+    fn resolve_claim(&mut self, claim: Claim) -> Resolution {
+        let proposal = match claim {
+            Claim::Accepted(proposal) => proposal,
+            Claim::Slot(voted) if self.rosters.get(voted.slot.seq.roster_version()).is_none() => {
+                return Resolution::Missing(None);
+            }
+            Claim::Slot(voted) if !self.is_own_key_slot(voted) || self.broadcast.frontier().contains(voted.slot) => {
+                return Resolution::Held(None);
+            }
+            Claim::Slot(voted) => {
+                let header = self.publisher.find_signed(voted).or(self.broadcast.get_header(voted)).cloned();
+                let read_header = || {
+                    let message =
+                        self.broadcast.is_stored(voted).then(|| self.durability.log().storage.read_message(voted));
+                    Some(message??.header().clone())
+                };
+                match header.or_else(read_header) {
+                    Some(header) => Proposal::from(&header),
+                    None => return Resolution::Missing(Some(voted)),
+                }
+            }
+        };
+        let Some(update) = proposal.update else { return Resolution::Held(Some(proposal)) };
+        match self.broadcast.find_missing_original(update) {
+            Some(missing) if self.publisher.find_signed(missing).is_none() => Resolution::Missing(Some(missing)),
+            _ => Resolution::Held(Some(proposal)),
+        }
+    }
+
+    /// Reads the unrecorded originals up to `tip` that the outbox lacks. Returns `None` if one is damaged.
+    fn read_fetched_originals(&mut self, tip: Option<MessageRef>) -> Option<Vec<Message>> {
+        let (mut originals, mut next) = (Vec::new(), tip);
+        while let Some(update) = next.filter(|&update| {
+            !self.broadcast.recorded().is_below_end(update.slot) && self.publisher.find_signed(update).is_none()
+        }) {
+            let Some(original) = self.read_original(update) else {
+                let is_known =
+                    self.broadcast.recorded().is_below_carrier_gap(update.slot) || self.publisher.is_base(update);
+                return is_known.then_some(originals);
+            };
+            next = original.header().prior();
+            originals.push(original);
+        }
+        Some(originals)
+    }
+
+    /// Asks `peer` for `last` and the missing messages before it in its chain, although no member may echo them.
+    fn pull_with_ancestors(&mut self, peer: MemberId, last: MessageRef) {
+        let (broadcast, slot) = (&self.broadcast, last.slot);
+        let first_index = broadcast.frontier().get_next_index(slot).max(broadcast.recorded().get_end(slot));
+        let ancestors =
+            (first_index..slot.index()).rev().take(MAX_PULL_TARGETS - 1).map(|index| slot.with_index(index));
+        let ancestors = ancestors.filter(|&slot| broadcast.find_stored(slot, None).is_none());
+        let mut targets = vec![Target { slot, id: Some(last.id) }];
+        targets.extend(ancestors.map(|slot| Target { slot, id: None }));
+        self.broadcast.expect_messages(slot);
+        self.send_packet(peer, &Packet::Pull(targets));
+    }
+}

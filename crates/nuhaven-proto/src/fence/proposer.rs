@@ -1,0 +1,203 @@
+//! Sends this node's fence requests to all members until each has answered, and counts the replies.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::{FenceReply, Proposal, SignedRequest};
+use crate::flow::Timer;
+use crate::params::FaultModel;
+use crate::roster::Roster;
+use crate::types::{MemberId, MessageRef};
+
+/// The transport repairs loss, so a retry serves a member that was down, was recovering or has fetched an original.
+const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The limit after the quorum. At 3,000 members, an offline one then costs each other member a handshake per interval.
+const MAX_BACKGROUND_INTERVAL: Duration = Duration::from_mins(5);
+/// While a message is overdue, this many members per [`MAX_RETRY_INTERVAL`] get the `Prepare` again. It takes over a tenth
+/// of the members to block a message, so a few rounds find one, and an overloaded network gets no burst.
+const OVERDUE_MEMBER_COUNT: usize = 16;
+
+/// Bounds the requests whose signatures are remembered. Honest voters show the same few.
+const MAX_VERIFIED_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug)]
+pub enum FenceStep {
+    /// Send the request once the batch is durable, and collect a quorum.
+    Send(SignedRequest, u64),
+    /// The term of this `Prepare` is in use. From now on it goes only to the members that have not answered, and to others
+    /// while a message is overdue.
+    Finish(SignedRequest),
+}
+
+/// A signed proposal that a reply names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    Accepted(Proposal),
+    Slot(MessageRef),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Resolution {
+    /// This node holds or has recorded the update and its ancestors. The proposal is absent if it adds nothing to the
+    /// own deliveries.
+    Held(Option<Proposal>),
+    /// The next message to fetch, unless a lookup is unfinished.
+    Missing(Option<MessageRef>),
+}
+
+/// The result of counting the replies to a `Prepare`.
+#[derive(Debug, Default)]
+pub struct PrepareCount {
+    /// A quorum has replied.
+    pub has_replies: bool,
+    /// A quorum has replied with proposals that this node holds.
+    pub has_quorum: bool,
+    /// The highest of the held proposals.
+    pub highest: Option<Proposal>,
+    /// Each message to fetch, and the members that claim to hold it.
+    pub missing: BTreeMap<MessageRef, Vec<MemberId>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Retry {
+    sent_at: Duration,
+    interval: Duration,
+}
+
+#[derive(Default)]
+pub struct Proposer {
+    /// The signing key of each active member.
+    members: BTreeMap<MemberId, [u8; 32]>,
+    quorum: usize,
+    /// The request, and the batch that makes it durable.
+    request: Option<(SignedRequest, u64)>,
+    /// Whether the fence awaits a quorum for the request.
+    is_awaited: bool,
+    unanswered: BTreeMap<MemberId, Retry>,
+    replies: BTreeMap<MemberId, FenceReply>,
+    verified: VecDeque<SignedRequest>,
+    overdue_timer: Timer,
+    last_repeated: MemberId,
+}
+
+impl Proposer {
+    /// An added member or a new key has given no promise, and a reply of a retired key no longer counts.
+    pub fn set_roster(&mut self, roster: &Roster) {
+        let members = BTreeMap::from_iter(roster.active_ids().map(|id| (id, roster.members[id.index()].keys.signing)));
+        self.replies.retain(|member, _| members.get(member) == self.members.get(member));
+        self.unanswered.retain(|member, _| members.contains_key(member));
+        let added = members.iter().filter(|&(member, key)| self.members.get(member) != Some(key));
+        self.unanswered.extend(added.map(|(&member, _)| (member, Retry::default())));
+        let model = FaultModel::with_defaults(members.len()).expect("a valid roster has a fault model");
+        (self.quorum, self.members) = (model.node_count - model.byzantine_count - model.offline_count, members);
+    }
+
+    pub fn apply_step(&mut self, step: FenceStep) {
+        match step {
+            FenceStep::Send(request, batch) => {
+                (self.request, self.is_awaited) = (Some((request, batch)), true);
+                self.unanswered = self.members.keys().map(|&member| (member, Retry::default())).collect();
+            }
+            FenceStep::Finish(prepare) => {
+                // An earlier process has sent a restored request.
+                if self.request.is_none() {
+                    self.unanswered.clear();
+                }
+                (self.request, self.is_awaited) = (Some((prepare, 0)), false);
+            }
+        }
+        self.replies.clear();
+    }
+
+    /// Returns the request, and the members to send it to now.
+    pub fn poll_requests(
+        &mut self,
+        now: Duration,
+        round_trip_time: Duration,
+        durable_batch: u64,
+        is_overdue: bool,
+    ) -> Option<(SignedRequest, Vec<MemberId>)> {
+        let (request, _) = self.request.filter(|&(_, batch)| batch <= durable_batch)?;
+        let max_interval = if self.is_awaited { MAX_RETRY_INTERVAL } else { MAX_BACKGROUND_INTERVAL };
+        let mut members = Vec::new();
+        for (&member, retry) in &mut self.unanswered {
+            if retry.interval.is_zero() || now >= retry.sent_at + retry.interval + 2 * round_trip_time {
+                *retry =
+                    Retry { sent_at: now, interval: (2 * retry.interval).clamp(FIRST_RETRY_INTERVAL, max_interval) };
+                members.push(member);
+            }
+        }
+        if is_overdue && !self.is_awaited && self.overdue_timer.try_fire(now, MAX_RETRY_INTERVAL) {
+            let later = self.members.range(self.last_repeated..).skip(1);
+            members.extend(
+                later.chain(self.members.range(..=self.last_repeated)).take(OVERDUE_MEMBER_COUNT).map(|(&id, _)| id),
+            );
+            self.last_repeated = members.last().copied().unwrap_or_default();
+        }
+        Some((request, members))
+    }
+
+    /// Sends the request again at once if `member`, which has just become ready, has not answered it.
+    pub fn expedite_retry(&mut self, member: MemberId) {
+        self.unanswered.entry(member).and_modify(|retry| *retry = Retry::default());
+    }
+
+    /// Returns whether `reply` answers the present request or its `Prepare`.
+    pub fn is_current(&self, reply: &FenceReply) -> bool {
+        self.request.is_some_and(|(signed, _)| signed.request.nonce == reply.nonce)
+    }
+
+    pub fn is_verified(&self, signed: &SignedRequest) -> bool {
+        self.verified.contains(signed)
+    }
+
+    pub fn record_verified(&mut self, signed: SignedRequest) {
+        self.verified.truncate(MAX_VERIFIED_COUNT - 1);
+        self.verified.push_front(signed);
+    }
+
+    /// Records a current reply whose proof is valid.
+    pub fn record_reply(&mut self, member: MemberId, reply: FenceReply) {
+        let Some((signed, _)) = self.request else { return };
+        if signed.request.tip.is_none() || reply.accepted == Some(signed) {
+            self.unanswered.remove(&member);
+            if self.is_awaited {
+                self.replies.insert(member, reply);
+            }
+        }
+    }
+
+    pub fn has_accept_quorum(&self) -> bool {
+        self.request.is_some_and(|(signed, _)| signed.request.tip.is_some()) && self.replies.len() >= self.quorum
+    }
+
+    /// Lists the distinct claims of the replies.
+    pub fn list_claims(&self) -> BTreeSet<Claim> {
+        self.replies.values().flat_map(iter_claims).collect()
+    }
+
+    /// A reply counts once this node has the voter's roster version, and holds all that the reply claims.
+    pub fn count_replies(&self, roster_version: u16, resolutions: &BTreeMap<Claim, Resolution>) -> PrepareCount {
+        let (mut count, mut reply_count, mut held_count) = (PrepareCount::default(), 0, 0);
+        for (&member, reply) in self.replies.iter().filter(|(_, reply)| reply.roster_version <= roster_version) {
+            let mut is_held = true;
+            for claim in iter_claims(reply) {
+                match resolutions[&claim] {
+                    Resolution::Held(proposal) => count.highest = count.highest.max(proposal),
+                    Resolution::Missing(message) => {
+                        is_held = false;
+                        message.into_iter().for_each(|message| count.missing.entry(message).or_default().push(member));
+                    }
+                }
+            }
+            (reply_count, held_count) = (reply_count + 1, held_count + usize::from(is_held));
+        }
+        PrepareCount { has_replies: reply_count >= self.quorum, has_quorum: held_count >= self.quorum, ..count }
+    }
+}
+
+fn iter_claims(reply: &FenceReply) -> impl Iterator<Item = Claim> + '_ {
+    let accepted = reply.accepted.map(|signed| Proposal { term: signed.request.term, update: signed.request.tip });
+    accepted.map(Claim::Accepted).into_iter().chain(reply.slots.iter().copied().map(Claim::Slot))
+}

@@ -1,0 +1,106 @@
+//! The slots that this node is sending in its present term and roster version.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::send_window::SendWindow;
+use crate::config::{Limits, Window};
+use crate::types::{MessageRef, Seq};
+
+/// A sender has at most this fraction of its echo window sent and not stable.
+pub const WINDOW_DIVISOR: u64 = 4;
+
+struct Sent {
+    reference: MessageRef,
+    sent_at: Duration,
+    cost: f64,
+    /// Of all sent slots, including this one.
+    in_flight_cost: f64,
+}
+
+#[derive(Default)]
+pub struct Flight {
+    /// Signed slots, each with the time of its signature.
+    unsent: VecDeque<(MessageRef, Duration)>,
+    /// The undelivered slots that were sent, and their cost.
+    sent: BTreeMap<Seq, Sent>,
+    cost: f64,
+    /// The `origin_seq` and the size of the sent updates that are not stable, and their sum.
+    unstable: VecDeque<(Seq, usize)>,
+    unstable_usage: Window,
+    pub window: SendWindow,
+}
+
+impl Flight {
+    /// Stops sending all slots, because they can get no more echoes.
+    pub fn clear(&mut self) {
+        *self = Self { window: std::mem::take(&mut self.window), ..Self::default() };
+    }
+
+    pub fn push_unsent(&mut self, now: Duration, reference: MessageRef) {
+        self.unsent.push_back((reference, now));
+    }
+
+    /// Returns the next slot to send, and the time of its signature.
+    pub fn get_first_unsent(&self) -> Option<(MessageRef, Duration)> {
+        self.unsent.front().copied()
+    }
+
+    pub fn pop_unsent(&mut self) {
+        self.unsent.pop_front();
+    }
+
+    pub fn get_window_size(&self, now: Duration, limits: &Limits) -> f64 {
+        self.window.get_size(limits, self.get_oldest().map_or(Duration::ZERO, |(_, sent_at)| now - sent_at))
+    }
+
+    pub fn has_room(&self, now: Duration, limits: &Limits, echo_window: Window) -> bool {
+        self.cost < self.get_window_size(now, limits) && echo_window.has_room(self.unstable_usage, 0, WINDOW_DIVISOR)
+    }
+
+    /// Returns whether the unstable updates take a quarter of their limit, so that a query can end before they fill it.
+    pub fn needs_stability(&self, echo_window: Window) -> bool {
+        !echo_window.has_room(self.unstable_usage, 0, 4 * WINDOW_DIVISOR)
+    }
+
+    pub fn record_sending(
+        &mut self,
+        now: Duration,
+        limits: &Limits,
+        reference: MessageRef,
+        origin_seq: Seq,
+        size: usize,
+    ) {
+        let cost = limits.get_cost(size);
+        self.cost += cost;
+        self.sent.insert(reference.slot.seq, Sent { reference, sent_at: now, cost, in_flight_cost: self.cost });
+        self.unstable.push_back((origin_seq, size));
+        self.unstable_usage.add_message(size);
+    }
+
+    /// Returns the first undelivered slot that was sent, and the time of that.
+    pub fn get_oldest(&self) -> Option<(MessageRef, Duration)> {
+        self.sent.values().next().map(|sent| (sent.reference, sent.sent_at))
+    }
+
+    pub fn is_sent(&self, reference: MessageRef) -> bool {
+        self.sent.get(&reference.slot.seq).is_some_and(|sent| sent.reference == reference)
+    }
+
+    /// Records that the slots of one chain up to `last` are delivered or inside a gap.
+    pub fn record_delivery(&mut self, now: Duration, limits: &Limits, last: Seq, is_outbox_empty: bool) {
+        for (_, sent) in self.sent.extract_if(last.with_index(0)..=last, |_, _| true) {
+            self.cost -= sent.cost;
+            self.window.record_delivery(now, limits, now - sent.sent_at, sent.in_flight_cost, is_outbox_empty);
+        }
+        if self.sent.is_empty() {
+            self.cost = 0.0;
+        }
+    }
+
+    pub fn record_stable(&mut self, origin_seq: Seq) {
+        while let Some((_, size)) = self.unstable.pop_front_if(|&mut (seq, _)| seq <= origin_seq) {
+            self.unstable_usage.remove_message(size);
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Finds the update that has an idempotency key, in the outbox or among the log's saved keys.
+
+use super::Publisher;
+use super::api::{PublishError, UpdateState, UpdateStatus};
+use super::outbox::{Body, Number, Request, Update};
+use crate::durability::Log;
+use crate::message::{Attributes, Header, OutboxId, RequestDigest, compute_update_digest};
+use crate::recorded::RecordedUpdates;
+use crate::storage::{Record, SavedKey, derive_content_key};
+use crate::types::{KeyHash, MessageId, MessageRef};
+
+/// Two requests with one key are the same if either field is equal.
+#[derive(Clone, Copy)]
+struct Fingerprint {
+    /// Covers the links as the client gave them, and starts like the outbox id.
+    request: Option<RequestDigest>,
+    /// Covers the ids of the cited originals.
+    content: KeyHash,
+}
+
+impl Fingerprint {
+    fn new(
+        key_hash: KeyHash,
+        digest: Option<RequestDigest>,
+        payload_hash: [u8; 32],
+        content_type: &str,
+        attributes: &Attributes,
+        link_ids: impl Iterator<Item = MessageId>,
+    ) -> Self {
+        let add_attributes = |digest| match attributes.as_bytes() {
+            [] => digest,
+            bytes => blake3::keyed_hash(&digest, bytes).into(),
+        };
+        // The holder of a stolen key can copy a digest into a message with other content.
+        let bind_content = |mut digest: RequestDigest| {
+            let content = add_attributes(compute_update_digest(key_hash, payload_hash, content_type, []));
+            let hash = blake3::keyed_hash(&content, &digest);
+            digest[8..].copy_from_slice(&hash.as_bytes()[..8]);
+            digest
+        };
+        let content = add_attributes(compute_update_digest(key_hash, payload_hash, content_type, link_ids));
+        Self { request: digest.map(bind_content), content: derive_content_key(content) }
+    }
+
+    fn from_header(header: &Header) -> Self {
+        let digest = (!header.is_format_1()).then(|| header.request_digest());
+        let link_ids = header.links().map(|link| link.id);
+        Self::new(
+            header.key_hash(),
+            digest,
+            header.payload_hash(),
+            header.content_type(),
+            &header.attributes(),
+            link_ids,
+        )
+    }
+
+    fn from_request(key_hash: KeyHash, request: &Request) -> Self {
+        let link_ids = request.links.iter().map(|link| link.update.map_or(link.id, |update| update.id));
+        let Request { digest, payload_hash, content_type, attributes, .. } = request;
+        Self::new(key_hash, Some(*digest), *payload_hash, content_type, attributes, link_ids)
+    }
+
+    fn from_update(update: &Update) -> Option<Self> {
+        match &update.body {
+            Body::Unsigned(request) => Some(Self::from_request(request.key_hash, request)),
+            Body::Signed(header) => Some(Self::from_header(header)),
+            Body::Unreadable(..) => None,
+        }
+    }
+
+    fn matches(self, other: Self) -> bool {
+        self.content == other.content || (self.request.is_some() && self.request == other.request)
+    }
+}
+
+/// An earlier update with the key and the content of a request.
+pub enum SameUpdate {
+    InOutbox(Number),
+    InLog(SavedKey),
+}
+
+impl Publisher {
+    /// Returns the update that `request` repeats, or `None` if its key is unused. `own_number` is that of the request
+    /// itself, if it is queued.
+    pub(super) fn find_same_update(
+        &self,
+        log: &mut Log,
+        request: &Request,
+        own_number: Option<Number>,
+    ) -> Result<Option<SameUpdate>, PublishError> {
+        for key_hash in request.bare_key_hash.into_iter().chain([request.key_hash]) {
+            let expected = Fingerprint::from_request(key_hash, request);
+            let is_same = |update| Fingerprint::from_update(update).is_some_and(|other| other.matches(expected));
+            let mut conflict = None;
+            for (number, update) in self.outbox.iter_by_key(key_hash).filter(|&(number, _)| Some(number) != own_number)
+            {
+                let is_retry = request.first_attempt_micros.is_some() && own_number.is_none();
+                match update.state() {
+                    // An automatic retry must not send a failed update behind newer ones. Any other request replaces it.
+                    UpdateState::Failed(_) if is_retry && is_same(update) => {
+                        return Ok(Some(SameUpdate::InOutbox(number)));
+                    }
+                    UpdateState::Failed(_) | UpdateState::Saved => {}
+                    _ if is_same(update) => return Ok(Some(SameUpdate::InOutbox(number))),
+                    _ => conflict = Some(update.reference().map_or(update.outbox_id().to_id(), |original| original.id)),
+                }
+            }
+            if conflict.is_none()
+                && let Some(key) = self.find_saved_key(log, key_hash)
+                && !self.is_expired(log, &key, request)?
+            {
+                if expected.matches(Fingerprint { request: key.request_digest, content: key.content_key }) {
+                    return Ok(Some(SameUpdate::InLog(key)));
+                }
+                // The request replaces its failed update, whoever else has used the key.
+                let has_failed = self.outbox.iter_by_key(key_hash).any(|(_, update)| update.failure.is_some());
+                conflict = (key.is_from_client || !has_failed).then_some(key.reference.id);
+            }
+            if let Some(id) = conflict {
+                return Err(PublishError::KeyReused(id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Refuses a retry with an unknown key that this node may have forgotten.
+    pub(super) fn check_horizon(&self, log: &mut Log, first_attempt_micros: Option<u64>) -> Result<(), PublishError> {
+        let gap_micros = self.state.gap_horizon_micros.max(self.state.open_gap.map_or(0, |(_, micros)| micros));
+        let horizon_micros = log.storage.get_key_horizon_micros().max(gap_micros);
+        match first_attempt_micros {
+            Some(micros) if micros < horizon_micros => Err(PublishError::OutcomeUnknown { horizon_micros }),
+            _ => Ok(()),
+        }
+    }
+
+    /// The log expires a key on its own clock. That clock has not counted the time before a key was fetched, nor the time
+    /// in which another data directory was in use, so those keys also expire by their timestamps.
+    fn is_expired(&self, log: &mut Log, key: &SavedKey, request: &Request) -> Result<bool, PublishError> {
+        let micros = request.first_attempt_micros.unwrap_or(u64::MAX).min(request.timestamp_micros);
+        if !key.is_expired_at(micros, log.storage.get_max_age_micros()) {
+            Ok(false)
+        } else if !key.is_from_client || Some(key.reference.slot.seq) <= self.state.restored_through {
+            Ok(true)
+        } else if self.tip.is_some() {
+            Ok(false)
+        } else {
+            Err(PublishError::HistoryUnknown)
+        }
+    }
+
+    fn find_saved_key(&self, log: &mut Log, key_hash: KeyHash) -> Option<SavedKey> {
+        log.storage.find_saved_key(key_hash, true).or_else(|| {
+            // In log formats 1 and 2, a key lasts as long as its message.
+            let reference = log.storage.find_by_key(self.member_id, key_hash)?;
+            let message =
+                log.storage.predates_saved_keys(reference.slot).then(|| log.storage.read_message(reference))??;
+            Some(SavedKey { timestamp_micros: None, ..create_saved_key(message.header(), true) })
+        })
+    }
+
+    /// Returns the saved key of the update with `outbox_id`.
+    pub(super) fn find_by_outbox_id(&self, log: &mut Log, outbox_id: OutboxId) -> Option<SavedKey> {
+        (self.find_saved_key(log, outbox_id.key_hash).filter(|key| get_outbox_id(log, key).matches(outbox_id))).or_else(
+            || log.storage.find_saved_key(derive_forwarding_key(outbox_id), true).filter(|key| key.is_from_client),
+        )
+    }
+
+    /// A key precedes its delivery in the log, so a crash can leave it pending.
+    pub(super) fn to_key_status(&self, log: &mut Log, recorded: &RecordedUpdates, key: &SavedKey) -> UpdateStatus {
+        if let Some(number) = self.outbox.find_by_id(key.reference.id) {
+            return self.get_status(number);
+        }
+        let outbox_id = get_outbox_id(log, key);
+        let is_saved = super::is_recorded(recorded, key.reference);
+        let state = if is_saved { UpdateState::Saved } else { UpdateState::Pending };
+        UpdateStatus {
+            outbox_id,
+            reference: Some(key.reference),
+            state,
+            is_provisional: !is_saved,
+            batch: log.request_sync(),
+        }
+    }
+}
+
+/// A pruned update of message format 1 has only the id of its key.
+fn get_outbox_id(log: &mut Log, key: &SavedKey) -> OutboxId {
+    (key.request_digest.map(|digest| OutboxId::new(key.key_hash, digest)))
+        .or_else(|| Some(OutboxId::from_header(log.storage.read_message(key.reference)?.header())))
+        .unwrap_or(OutboxId::from_key(key.key_hash))
+}
+
+/// Saves the key of the update in `header`, which is about to be recorded.
+pub fn save_key(log: &mut Log, unix_micros: u64, header: &Header, is_from_client: bool) {
+    let mut key = create_saved_key(header, is_from_client);
+    // The holder of a stolen signing key must not extend a key with a timestamp in the future.
+    key.timestamp_micros =
+        key.timestamp_micros.map(|micros| if is_from_client { micros } else { micros.min(unix_micros) });
+    // In format 1 an update can have several ids, and clients see the first.
+    let is_copy = header.is_format_1()
+        && log.storage.find_saved_key(key.key_hash, true).is_some_and(|first| !key.supersedes(&first));
+    if !is_copy {
+        log.append(Record::SavedKey(key));
+    }
+}
+
+/// Makes `outbox_id` lead to `original`, which an equivalent request with another outbox id has published.
+pub fn forward_outbox_id(log: &mut Log, outbox_id: OutboxId, original: MessageRef) {
+    log.append(Record::SavedKey(SavedKey::from_reference(derive_forwarding_key(outbox_id), original)));
+}
+
+fn derive_forwarding_key(outbox_id: OutboxId) -> KeyHash {
+    derive_content_key(blake3::derive_key("nuhaven 1 forwarded outbox id", &outbox_id.to_id().0))
+}
+
+fn create_saved_key(header: &Header, is_from_client: bool) -> SavedKey {
+    let Fingerprint { request, content } = Fingerprint::from_header(header);
+    SavedKey {
+        key_hash: header.key_hash(),
+        reference: header.origin(),
+        content_key: content,
+        is_from_client,
+        timestamp_micros: Some(header.timestamp_micros()),
+        request_digest: request,
+    }
+}

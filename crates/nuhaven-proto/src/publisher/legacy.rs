@@ -1,0 +1,103 @@
+//! Moves the unsaved updates of log formats 1 to 5 into the outbox.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::api::{FailureCause, ImportedUpdate};
+use super::outbox::{Body, Outbox, Update};
+use super::requests::split_request;
+use super::{Context, Publisher};
+use crate::durability::Log;
+use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
+use crate::storage::{Origin, Record, Recovered, SavedKey, derive_replacement_key, to_displaced_reference};
+use crate::types::{MemberId, MessageId, MessageRef};
+
+impl Publisher {
+    /// Adds an update of the `outbox` directory, unless an interrupted import has added it.
+    pub fn import_update(&mut self, context: &mut Context<'_>, imported: ImportedUpdate) -> u64 {
+        let ImportedUpdate { request, outbox_id, timestamp_micros, failure } = imported;
+        let (mut request, payload) = split_request(request, timestamp_micros);
+        request.digest = outbox_id.to_request_digest();
+        self.resolve_links(context.log, context.recorded, &mut request.links);
+        let is_imported = |(_, update): (_, &Update)| update.request().is_some() && update.outbox_id() == outbox_id;
+        // A crash can have kept the file of a failed update that was published again.
+        let is_obsolete =
+            failure.is_some() && matches!(self.find_same_update(context.log, &request, None), Ok(Some(_)));
+        if !is_obsolete && !self.outbox.iter_by_key(request.key_hash).any(is_imported) {
+            let mut update = Update::new(Body::Unsigned(request), true);
+            update.failure = failure;
+            self.outbox.insert(context.log, update, Some(&payload));
+        }
+        context.log.request_sync()
+    }
+
+    /// Returns the pending or retained update that had the id `old_id` before a release up to 0.6.0 signed it again.
+    pub(super) fn find_replacement(&self, log: &mut Log, mut old_id: MessageId) -> Option<MessageRef> {
+        // Two copies replace each other if the original is delivered after all.
+        let mut visited_ids = BTreeSet::new();
+        while visited_ids.insert(old_id) {
+            let key =
+                log.storage.find_saved_key(derive_replacement_key(old_id), true).filter(|key| key.is_from_client)?;
+            old_id = key.reference.id;
+            let pending = self.outbox.find_by_id(old_id).and_then(|number| self.outbox.get(number).reference());
+            if let Some(update) = pending.or_else(|| log.storage.find_update(old_id)) {
+                return Some(update);
+            }
+        }
+        None
+    }
+}
+
+pub fn import_earlier_id(log: &mut Log, old_id: MessageId, new_id: MessageId) -> u64 {
+    log.append(Record::SavedKey(SavedKey::from_replacement(
+        old_id,
+        MessageRef { id: new_id, ..MessageRef::default() },
+    )));
+    log.request_sync()
+}
+
+/// Imports the signed updates. It skips the updates that an interrupted import has added.
+pub fn import_updates(log: &mut Log, outbox: &mut Outbox, member_id: MemberId, recovered: &Recovered) {
+    // Logs of release 0.1.0 may lack origin records, but no log has signed a message above its last incarnation.
+    let is_from_client = |reference: &MessageRef| match recovered.origins.get(reference) {
+        Some(&origin) => origin == Origin::Client,
+        None => reference.slot.sender == member_id && Some(reference.slot.chain().seq) <= recovered.last_incarnation,
+    };
+    let open = recovered.messages.iter().filter(|header| is_from_client(&header.reference()));
+    let headers =
+        BTreeMap::from_iter(open.chain(&recovered.displaced_messages).map(|header| (header.reference(), header)));
+    let mut references = Vec::from_iter(headers.keys().chain(recovered.unsaved_updates.keys()).copied());
+    references.extend(recovered.unread_messages.iter().copied().filter(is_from_client));
+    references.sort_unstable();
+    references.dedup();
+    let last_outdated = recovered.outdated_updates.and_then(|outdated| outdated.last_incarnation);
+    // Those releases signed an update again, and its last copy belongs to the chain that they were sending.
+    let last_copies = BTreeMap::from_iter(headers.values().map(|&header| (header.key_hash(), header)));
+    for reference in references {
+        let unsaved = recovered.unsaved_updates.get(&reference);
+        let mut failure = unsaved.and_then(|unsaved| unsaved.failure);
+        let body = match headers.get(&reference) {
+            Some(header) if is_replaced(header, last_copies[&header.key_hash()]) => continue,
+            Some(&header) => Body::Signed(header.clone()),
+            None => {
+                let key_hash =
+                    unsaved.map(|unsaved| unsaved.key_hash).or(recovered.damaged_keys.get(&reference.id).copied());
+                let Some(key_hash) = key_hash.filter(|key_hash| !last_copies.contains_key(key_hash)) else { continue };
+                failure = failure.or(Some(FailureCause::Damaged));
+                Body::Unreadable(key_hash, reference)
+            }
+        };
+        if outbox.find_by_id(reference.id).is_none() {
+            let mut update = Update::new(body, true);
+            update.failure =
+                failure.or((Some(reference.slot.chain().seq) <= last_outdated).then_some(FailureCause::Overtaken));
+            let message = [to_displaced_reference(reference), reference]
+                .into_iter()
+                .find_map(|stored| log.storage.read_message(stored));
+            outbox.insert(log, update, message.map(|message| message.payload()).as_deref());
+        }
+    }
+}
+
+fn is_replaced(header: &Header, last_copy: &Header) -> bool {
+    header != last_copy && header.timestamp_micros().abs_diff(last_copy.timestamp_micros()) <= MAX_COPY_OFFSET_MICROS
+}

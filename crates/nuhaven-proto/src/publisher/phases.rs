@@ -1,0 +1,274 @@
+//! The sender's state machine.
+//!
+//! ```text
+//! Starting -> Draining -> Preparing -> Accepting -> Signing -> Fenced
+//!                ^          ^    \___________________^ | |
+//!                |          |__ higher term or stall __| |
+//!                |__________ exhausted index ____________|
+//! ```
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::api::PublishError;
+use super::signing::Continuation;
+use super::state::choose_term;
+use super::{Context, Publisher, STALL_TIMEOUT};
+use crate::fence::{FenceRequest, FenceStep, Proposal};
+use crate::message::Message;
+use crate::stability::Subject;
+use crate::types::{MessageId, MessageRef, Seq, Slot};
+
+/// Without a publish, a node fences after a random part of this time per member. In a cold start, every node then gets 50
+/// requests per second.
+const START_DELAY_PER_MEMBER: Duration = Duration::from_millis(20);
+/// A sender gives up its updates after this much voting time in which they depend on a message that cannot spread.
+const ABANDON_TIMEOUT: Duration = Duration::from_mins(10);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Phase {
+    /// Waits for the end of the recovery, and then for `start_at` or a request.
+    Starting {
+        start_at: Option<Duration>,
+    },
+    /// Sends the slots of the previous term until `last` is stable, so that they need no carriers.
+    Draining {
+        last: Slot,
+    },
+    /// `quorum_at` is the time since which it has had a quorum, and `replies_at` the voting time since which a quorum has
+    /// replied. With `lost_id`, it gives up the unstable updates.
+    Preparing {
+        quorum_at: Option<Duration>,
+        replies_at: Option<Duration>,
+        lost_id: Option<MessageId>,
+    },
+    Accepting,
+    Signing(Continuation),
+    /// Another process signs with this key.
+    Fenced,
+    /// No higher term is left.
+    Exhausted,
+}
+
+/// Measures, on the voting clock, for how long no later update has become stable.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stall {
+    pub since: Duration,
+    highest_stable: Option<Seq>,
+    pub has_fenced: bool,
+}
+
+impl Publisher {
+    /// Takes the steps that depend on time and on stability. `is_quorum_voting` says whether enough members vote for a new
+    /// message, and this node has their deliveries of its own.
+    pub fn maintain_phase(&mut self, context: &mut Context<'_>, is_quorum_voting: bool) {
+        let now = context.now.monotonic;
+        let elapsed = now - std::mem::replace(&mut self.maintained_at, now);
+        if is_quorum_voting {
+            // A longer interval was a pause.
+            self.voting_time += elapsed.min(Duration::from_secs(1));
+        }
+        if context.is_recovering || self.check_signing_key(context.rosters, context.evidence).is_err() {
+            return;
+        }
+        if let Phase::Starting { start_at } = &mut self.phase {
+            let max_delay = START_DELAY_PER_MEMBER * context.limits.member_count as u32;
+            let is_due = now >= *start_at.get_or_insert_with(|| now + max_delay.mul_f64(context.rng.random()));
+            if !is_due && !self.is_fence_requested && self.outbox.iter().next().is_none() {
+                return;
+            }
+            self.start_draining(context);
+        }
+        self.apply_roster_version(context);
+        self.maintain_base(context);
+        match self.phase {
+            Phase::Draining { last }
+                if !self.outbox.has_signed() || context.stability.is_stable(Subject::Slot, last) =>
+            {
+                self.start_fence(context);
+            }
+            Phase::Signing(continuation) if continuation.is_exhausted() => {
+                let seq = Seq::new(continuation.roster_version, continuation.term + 1, Seq::MAX_INDEX);
+                self.phase = Phase::Draining { last: Slot { sender: self.member_id, seq } };
+            }
+            _ => {}
+        }
+        self.check_stall(context);
+        self.update_history_state(context.recorded);
+    }
+
+    /// The slots of an old roster version get no more echoes, so their updates need carriers.
+    pub fn apply_roster_version(&mut self, context: &mut Context<'_>) {
+        let version = context.rosters.current_version();
+        match self.phase {
+            Phase::Draining { last } if last.seq.roster_version() != version => self.start_fence(context),
+            Phase::Signing(Continuation { term, roster_version, .. }) if roster_version != version => {
+                self.flight.clear();
+                self.query_deliveries(context);
+                self.phase =
+                    Phase::Signing(Continuation::new(term, version, context.now.monotonic + get_query_time(context)));
+            }
+            _ => {}
+        }
+    }
+
+    /// A process cannot tell a restart from a restore, so it signs nothing in the previous term.
+    fn start_draining(&mut self, context: &mut Context<'_>) {
+        self.stall.since = self.voting_time;
+        let Some(prepare) = self.state.prepare.filter(|prepare| self.known_term <= prepare.request.term) else {
+            return self.start_fence(context);
+        };
+        let (sender, version) = (self.member_id, context.rosters.current_version());
+        let is_open = |seq: Seq| seq.term() == prepare.request.term && seq.roster_version() == version;
+        let carriers = self.carriers.iter().map(|(&seq, &(id, _))| MessageRef { slot: Slot { sender, seq }, id });
+        let slots = carriers.chain(self.outbox.iter_signed(None).map(|(_, header)| header.reference()));
+        let slots = Vec::from_iter(slots.filter(|reference| is_open(reference.slot.seq)));
+        let delivered = context.frontier.chains_of(sender).map(|chain| chain.last).filter(|last| is_open(last.seq));
+        let Some(last) = delivered.chain(slots.last().map(|last| last.slot)).max() else {
+            return self.start_fence(context);
+        };
+        slots.into_iter().for_each(|reference| self.flight.push_unsent(context.now.monotonic, reference));
+        self.fence_steps.push(FenceStep::Finish(prepare));
+        self.phase = Phase::Draining { last };
+    }
+
+    pub(super) fn start_fence(&mut self, context: &mut Context<'_>) {
+        self.flight.clear();
+        let delivered =
+            context.frontier.chains_of(self.member_id).filter(|chain| self.has_own_key(context, chain.last));
+        let known_term = delivered.map(|chain| chain.last.seq.term()).fold(self.known_term, u32::max);
+        let Some(term) = choose_term(known_term, context.now.unix_micros, context.rng) else {
+            self.phase = Phase::Exhausted;
+            return;
+        };
+        let roster = context.rosters.current().roster();
+        let (nonce, timestamp_micros) = (context.rng.random(), context.now.unix_micros);
+        let request = FenceRequest { term, nonce, roster_version: roster.version, timestamp_micros, tip: None };
+        let prepare = request.sign(roster.federation, &self.key);
+        (self.known_term, self.state.prepare) = (term, Some(prepare));
+        self.own_terms.push(term);
+        let batch = self.write_state(context.log);
+        self.fence_steps.push(FenceStep::Send(prepare, batch));
+        self.query_deliveries(context);
+        let lost_id = if let Phase::Preparing { lost_id, .. } = self.phase { lost_id } else { None };
+        self.phase = Phase::Preparing { quorum_at: None, replies_at: None, lost_id };
+    }
+
+    /// Handles a request with a signature of this node's key, which a voter has shown.
+    pub fn handle_request_proof(&mut self, context: &mut Context<'_>, request: FenceRequest) {
+        if self.state.prepare.is_some_and(|prepare| prepare.request.nonce == request.nonce) {
+            return;
+        }
+        if request.term > self.restored_term && !self.own_terms.contains(&request.term) {
+            self.mark_overtaken_queue(context.log, request.timestamp_micros);
+        }
+        self.handle_term(context, request.term, request.tip.map(|_| request.roster_version));
+    }
+
+    /// Handles proof that this node's key has signed in `term`. `proposal_version` is the roster version of the proof, if
+    /// that must have followed a complete `Prepare`.
+    pub fn handle_term(&mut self, context: &mut Context<'_>, term: u32, proposal_version: Option<u16>) {
+        self.known_term = self.known_term.max(term);
+        let Some(own) = self.state.prepare.map(|prepare| prepare.request) else { return };
+        match self.phase {
+            Phase::Preparing { .. } | Phase::Accepting if term >= own.term => self.start_fence(context),
+            // A quorum has promised this process's term, so no earlier process can have completed a fence above it.
+            Phase::Signing(_) if term > own.term && proposal_version >= Some(own.roster_version) => {
+                tracing::error!("{}", PublishError::Fenced);
+                self.flight.clear();
+                self.phase = Phase::Fenced;
+            }
+            Phase::Draining { .. } | Phase::Signing(_) if term > own.term => self.start_fence(context),
+            _ => {}
+        }
+    }
+
+    pub fn is_preparing(&self) -> bool {
+        matches!(self.phase, Phase::Preparing { .. })
+    }
+
+    /// Returns whether the `Prepare` can end. Replies whose proposals nobody serves count after [`ABANDON_TIMEOUT`].
+    pub fn poll_prepare(&mut self, context: &Context<'_>, has_replies: bool, has_quorum: bool) -> bool {
+        let (now, is_settled) = (context.now.monotonic, self.is_settled(context));
+        let Phase::Preparing { quorum_at, replies_at, .. } = &mut self.phase else { return false };
+        let is_overdue =
+            has_replies && self.voting_time >= *replies_at.get_or_insert(self.voting_time) + ABANDON_TIMEOUT;
+        (has_quorum || is_overdue) && (now >= *quorum_at.get_or_insert(now) + get_query_time(context) || is_settled)
+    }
+
+    /// Ends the `Prepare`. See [`Self::adopt_tip`].
+    pub fn finish_prepare(&mut self, context: &mut Context<'_>, mut tip: Option<MessageRef>, fetched: Vec<Message>) {
+        let (Phase::Preparing { lost_id, .. }, Some(prepare)) = (self.phase, self.state.prepare) else { return };
+        // The keys of a restored directory can be judged from here on.
+        self.tip = Some(tip);
+        match lost_id {
+            Some(lost_id) => {
+                tip = self.abandon_unstable(context, lost_id);
+                (self.tip, self.stall) = (Some(tip), Stall { since: self.voting_time, ..Stall::default() });
+            }
+            None => self.adopt_tip(context, tip, fetched),
+        }
+        self.state.proposal = Some(Proposal { term: prepare.request.term, update: tip });
+        let batch = self.write_state(context.log);
+        self.phase = Phase::Accepting;
+        if tip <= self.state.base.update {
+            return self.finish_accept(context);
+        }
+        // Otherwise the first carriers would outrank the proposals that name all updates up to `tip`.
+        let roster = context.rosters.current().roster();
+        let accept = FenceRequest { tip, roster_version: roster.version, ..prepare.request };
+        self.fence_steps.push(FenceStep::Send(accept.sign(roster.federation, &self.key), batch));
+    }
+
+    pub fn finish_accept(&mut self, context: &mut Context<'_>) {
+        let (Phase::Accepting, Some(prepare)) = (self.phase, self.state.prepare) else { return };
+        tracing::debug!(term = prepare.request.term, "the fence is complete");
+        self.fence_steps.push(FenceStep::Finish(prepare));
+        let continuation = Continuation::new(prepare.request.term, context.rosters.current_version(), Duration::ZERO);
+        self.phase = Phase::Signing(continuation);
+        self.update_history_state(context.recorded);
+    }
+
+    /// Revocations and disk losses can leave too few holders of what was stable, and members may refuse a carrier that keeps
+    /// its `seq`. A stalled sender therefore asks again, and carries from further back. If that fails too, it gives up.
+    fn check_stall(&mut self, context: &mut Context<'_>) {
+        let stable_seq = self.state.base.update.filter(|_| self.is_base_confirmed).map(|update| update.slot.seq);
+        if stable_seq > self.stall.highest_stable || (self.is_base_confirmed && !self.outbox.has_signed()) {
+            let highest_stable = stable_seq.max(self.stall.highest_stable);
+            self.stall = Stall { since: self.voting_time, highest_stable, has_fenced: false };
+        }
+        let duration = self.voting_time - self.stall.since;
+        if duration < STALL_TIMEOUT || self.is_preparing() {
+            return;
+        }
+        let lost_id = self.find_lost_dependency(context).filter(|_| duration >= ABANDON_TIMEOUT);
+        if !self.stall.has_fenced || lost_id.is_some() {
+            tracing::warn!(?duration, "no update of this node has become stable although a quorum votes");
+            context.stability.clear();
+            (self.stall.has_fenced, self.is_base_confirmed) = (true, false);
+            self.state.renumbered_version = context.rosters.current_version();
+            self.phase = Phase::Preparing { quorum_at: None, replies_at: None, lost_id };
+            self.start_fence(context);
+        }
+    }
+
+    /// Returns a dependency of the first unstable update that an honest member lacks. Without one, members that claim to
+    /// vote and do not may be the cause, and waiting loses nothing.
+    fn find_lost_dependency(&self, context: &mut Context<'_>) -> Option<MessageId> {
+        let first = self.outbox.iter_signed(None).next().map(|(_, header)| header);
+        let updates = first.into_iter().flat_map(|header| header.links().chain(header.prior()));
+        let slots = self.state.base.slot.map(|slot| (Subject::Slot, slot));
+        let mut is_lost = |&(subject, dependency): &(Subject, MessageRef)| {
+            !context.stability.request(context.now.monotonic, subject, dependency.slot)
+                && context.stability.is_refuted(context.samples, subject, dependency.slot)
+        };
+        let dependencies = updates.map(|update| (Subject::Update, update)).chain(slots);
+        dependencies.filter(&mut is_lost).last().map(|(_, dependency)| dependency.id)
+    }
+}
+
+/// Returns the time in which a query for stability succeeds if the slots are about to be stable.
+fn get_query_time(context: &Context<'_>) -> Duration {
+    context.limits.stall_timeout + context.idle_latency
+}

@@ -1,0 +1,239 @@
+//! Gives each update a slot in the present term and roster version: a carrier if it is signed already, or else its original.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::api::FailureCause;
+use super::outbox::{Body, Number, Request};
+use super::requests::OVERLOAD_MEMORY;
+use super::{Context, Phase, Publisher, STALL_TIMEOUT};
+use crate::keys::verify_signature;
+use crate::message::{CarrierDraft, Content, Draft, Header, Message, Prior};
+use crate::stability::Subject;
+use crate::types::{MessageRef, Seq, Slot};
+
+/// Bounds the signatures of one pass over the queue.
+const MAX_SIGNATURES_PER_PASS: usize = 256;
+
+/// The slots of one term and roster version: first carriers, then originals.
+#[derive(Clone, Copy, Debug)]
+pub struct Continuation {
+    pub term: u32,
+    pub roster_version: u16,
+    /// The last signed slot.
+    last_slot: Option<MessageRef>,
+    /// The `origin_seq` of its update.
+    last_origin_seq: Option<Seq>,
+    /// Until then, it carries nothing while a query may still show that the delivered updates are stable.
+    hold_until: Duration,
+}
+
+impl Continuation {
+    pub fn new(term: u32, roster_version: u16, hold_until: Duration) -> Self {
+        Self { term, roster_version, last_slot: None, last_origin_seq: None, hold_until }
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.last_slot.is_some_and(|last| last.slot.index() == Seq::MAX_INDEX)
+    }
+
+    fn get_next_seq(&self, is_carrier: bool) -> Seq {
+        let first = Seq::new(self.roster_version, self.term + u32::from(!is_carrier), 0);
+        let last = self.last_slot.filter(|last| last.slot.chain().seq == first);
+        first.with_index(last.map_or(0, |last| last.slot.end()))
+    }
+}
+
+impl Publisher {
+    /// Returns the continuation if it has the current roster version and a free index.
+    fn get_continuation(&self, context: &Context<'_>) -> Option<Continuation> {
+        let Phase::Signing(continuation) = self.phase else { return None };
+        let is_open = continuation.roster_version == context.rosters.current_version() && !continuation.is_exhausted();
+        (is_open && self.check_signing_key(context.rosters, context.evidence).is_ok()).then_some(continuation)
+    }
+
+    /// Returns whether the next slot is an original.
+    pub(super) fn can_sign(&self, context: &Context<'_>) -> bool {
+        self.get_continuation(context)
+            .is_some_and(|open| self.outbox.iter_signed(open.last_origin_seq).next().is_none())
+    }
+
+    /// Signs or fails the queued updates in order, up to the first that must wait.
+    pub fn sign_queue(&mut self, context: &mut Context<'_>) {
+        for _ in 0..MAX_SIGNATURES_PER_PASS {
+            let Some(number) = self.outbox.iter_queued().next().filter(|_| self.can_sign(context)) else { return };
+            let update = self.outbox.get(number);
+            let (mut request, accepted_at) = (update.request().expect("it is queued").clone(), update.accepted_at);
+            let unknown_link = self.resolve_links(context.log, context.recorded, &mut request.links);
+            let links = match unknown_link {
+                // It may name an update that this node has yet to get back from its peers.
+                Some(_) if !self.is_history_known => return,
+                Some(id) => Err(FailureCause::UnknownLink(id)),
+                None => self.poll_links(context, &request, Some(accepted_at.unwrap_or_default().voting)),
+            };
+            let payload = |links| self.outbox.read_payload(context.log, number).map(|payload| (links, payload));
+            match links.transpose().map(|links| links.map(payload)) {
+                None => return,
+                Some(Ok(Some((links, payload)))) => {
+                    let header = self.sign_original(context, &request, links, payload);
+                    self.outbox.modify(context.log, number, |update| update.body = Body::Signed(header));
+                    self.report_change(number);
+                }
+                Some(Ok(None)) => self.fail_update(context.log, number, FailureCause::Damaged),
+                Some(Err(cause)) => self.fail_update(context.log, number, cause),
+            }
+        }
+    }
+
+    /// A signed update cannot be skipped, so what it cites must be able to spread without this node's help.
+    pub(super) fn needs_stability(&self, link: MessageRef) -> bool {
+        link.slot.sender != self.member_id || Some(link.slot.seq) <= self.state.abandoned_through
+    }
+
+    /// Returns the links of `request` once all are stable. `accepted_at` is on the voting clock.
+    pub(super) fn poll_links(
+        &self,
+        context: &mut Context<'_>,
+        request: &Request,
+        accepted_at: Option<Duration>,
+    ) -> Result<Option<Vec<MessageRef>>, FailureCause> {
+        let Some(links) = Option::<Vec<_>>::from_iter(request.links.iter().map(|link| link.update)) else {
+            return Ok(None);
+        };
+        let (is_overdue, mut are_stable) = (accepted_at.is_some_and(|at| self.voting_time >= at + STALL_TIMEOUT), true);
+        for link in links.iter().filter(|&&link| self.needs_stability(link)) {
+            if !context.stability.request(context.now.monotonic, Subject::Update, link.slot) {
+                if is_overdue && context.stability.is_refuted(context.samples, Subject::Update, link.slot) {
+                    return Err(FailureCause::LostLink(link.id));
+                }
+                are_stable = false;
+            }
+        }
+        Ok(are_stable.then_some(links))
+    }
+
+    /// Needs [`Self::can_sign`]. The caller must put the result into the outbox.
+    pub(super) fn sign_original(
+        &mut self,
+        context: &mut Context<'_>,
+        request: &Request,
+        links: Vec<MessageRef>,
+        payload: Bytes,
+    ) -> Header {
+        let continuation = self.get_continuation(context).expect("can_sign holds");
+        let (prev, prior) = (continuation.last_slot.or(self.state.base.slot), self.get_last_update());
+        let is_prior_prev = prior == prev && prev.is_none_or(|prev| !prev.slot.seq.is_carrier());
+        let (content_type, attributes) = (request.content_type.clone(), request.attributes.clone());
+        let draft = Draft {
+            federation: context.rosters.current().roster().federation,
+            slot: Slot { sender: self.member_id, seq: continuation.get_next_seq(false) },
+            prev,
+            prior: if is_prior_prev { Prior::Prev } else { Prior::Other(prior) },
+            timestamp_micros: request.timestamp_micros,
+            route_hint: (context.choose_route)(context.rng),
+            request_digest: request.digest,
+            content: Content { links, content_type, key_hash: request.key_hash, payload, attributes },
+        };
+        let header = draft.sign(&self.key).expect("the request is within the limits").header().to_detached();
+        self.record_slot(continuation, &header);
+        self.flight.push_unsent(context.now.monotonic, header.reference());
+        self.signed_count += 1;
+        header
+    }
+
+    fn record_slot(&mut self, continuation: Continuation, header: &Header) {
+        let (last_slot, last_origin_seq) = (Some(header.reference()), Some(header.origin_slot().seq));
+        self.phase = Phase::Signing(Continuation { last_slot, last_origin_seq, ..continuation });
+    }
+
+    /// Returns the next slot that is durable, has a roster version that a quorum holds, and fits the windows.
+    pub fn poll_sendable(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
+        let now = context.now.monotonic;
+        self.flight.window.has_spare_capacity = !context.is_overloaded;
+        self.flight.window.set_idle_latency(context.idle_latency);
+        if context.is_overloaded {
+            self.limited_until = now + OVERLOAD_MEMORY;
+        }
+        while self.flight.get_first_unsent().is_some_and(|(first, _)| context.frontier.contains(first.slot)) {
+            self.flight.pop_unsent();
+        }
+        if context.quorum_version < context.rosters.current_version()
+            || !self.flight.has_room(now, context.limits, context.echo_window)
+        {
+            return None;
+        }
+        let message = match self.flight.get_first_unsent() {
+            Some((reference, _)) => {
+                let number = self.outbox.find_by_id(reference.id);
+                if number.is_some_and(|number| self.outbox.get(number).batch > durable_batch) {
+                    return None;
+                }
+                self.flight.pop_unsent();
+                self.read_slot(context, reference)?
+            }
+            None => self.sign_carrier(context)?,
+        };
+        let header = message.header();
+        self.flight.record_sending(
+            now,
+            context.limits,
+            header.reference(),
+            header.origin_slot().seq,
+            header.message_size(),
+        );
+        Some(message)
+    }
+
+    /// Reads a slot of the present flight. If it is damaged, the chain has a hole, so a new term must follow.
+    pub fn read_slot(&mut self, context: &mut Context<'_>, reference: MessageRef) -> Option<Message> {
+        match self.outbox.find_by_id(reference.id) {
+            Some(number) => self.read_original(context, number),
+            None => context.log.storage.read_message(reference).or_else(|| {
+                self.start_fence(context);
+                None
+            }),
+        }
+    }
+
+    /// If the update cannot be sent, this fails it and its successors. The fence restores those that peers hold.
+    fn read_original(&mut self, context: &mut Context<'_>, number: Number) -> Option<Message> {
+        let slot = self.outbox.get(number).reference()?.slot;
+        // Another branch of the roster may have replaced the version that listed its key.
+        let is_valid = |original: &Message| {
+            let is_signed_by = |key| verify_signature(key, &original.header().id().0, original.header().signature());
+            !context.rosters.has_replaced_version(slot.seq.roster_version())
+                || context.rosters.get_signing_key(slot).is_some_and(is_signed_by)
+        };
+        let cause = match self.outbox.read_original(context.log, number) {
+            Some(original) if is_valid(&original) => return Some(original),
+            Some(_) => FailureCause::UnknownOutcome,
+            None => FailureCause::Damaged,
+        };
+        self.drop_signed(context.log, cause, |other| other.slot() >= slot);
+        self.start_fence(context);
+        None
+    }
+
+    /// A carrier need not be durable, because no later process signs in its term.
+    fn sign_carrier(&mut self, context: &mut Context<'_>) -> Option<Message> {
+        let continuation = self.get_continuation(context)?;
+        let (number, _) = self.outbox.iter_signed(continuation.last_origin_seq).next()?;
+        if context.now.monotonic < continuation.hold_until && !self.is_settled(context) {
+            return None;
+        }
+        let original = self.read_original(context, number)?;
+        let origin_slot = original.header().slot();
+        let is_renumbered = original.header().is_format_1()
+            || self.state.renumbered_version == continuation.roster_version
+            || context.rosters.get_signing_key(origin_slot).is_none_or(|key| context.evidence.contains_key(&key))
+            || !(context.can_keep_seq)(origin_slot.seq.roster_version());
+        let (seq, prev) = (continuation.get_next_seq(true), continuation.last_slot.or(self.state.base.slot));
+        let carrier = CarrierDraft { seq, prev, is_renumbered, original: &original }.sign(&self.key);
+        let carrier = carrier.expect("a term is above all slots that it continues");
+        self.record_slot(continuation, carrier.header());
+        self.carriers.insert(seq, (carrier.header().id(), original.header().reference()));
+        self.carried_count += 1;
+        Some(carrier)
+    }
+}

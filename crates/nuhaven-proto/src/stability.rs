@@ -1,0 +1,191 @@
+//! Finds out which slots and updates are *stable*: delivered by `commit_threshold` members of the sample, or by that share of
+//! the committee. Vote frames have no delivery reports, so it asks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::sample::{Samples, Voter};
+use crate::types::{MemberId, Slot};
+use crate::wire::{ChainReport, MAX_STABILITY_SLOTS};
+
+/// Added to the round trip before the first retry. It doubles with each attempt.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The committee may have too few voters, so later attempts ask the whole sample.
+const COMMITTEE_ATTEMPT_COUNT: u32 = 3;
+/// A chain's queries end, and its reports are freed, this long after its last request.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(5);
+
+/// What must be stable: a slot, or the update of an original, which a member may have recorded through a carrier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    Slot,
+    Update,
+}
+
+/// An exclusive index for each [`Subject`].
+type Ends = [u32; 2];
+
+#[derive(Default)]
+struct Inquiry {
+    awaited_ends: Ends,
+    /// Indexed by voter number.
+    reports: Vec<Option<Ends>>,
+    has_new_reports: bool,
+    attempt_count: u32,
+    due_at: Duration,
+    requested_at: Duration,
+}
+
+#[derive(Default)]
+pub struct Stability {
+    stable_ends: BTreeMap<Slot, Ends>,
+    inquiries: BTreeMap<Slot, Inquiry>,
+    has_new_reports: bool,
+    /// No query is due before this.
+    due_at: Option<Duration>,
+}
+
+impl Stability {
+    /// Forgets all reports, because the sample has changed or they are in doubt.
+    pub fn clear(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Returns one more than the highest index that is known to be stable in the chain of `slot`.
+    pub fn get_end(&self, subject: Subject, slot: Slot) -> u32 {
+        self.stable_ends.get(&slot.chain()).map_or(0, |ends| ends[subject as usize])
+    }
+
+    pub fn is_stable(&self, subject: Subject, slot: Slot) -> bool {
+        slot.index() < self.get_end(subject, slot)
+    }
+
+    /// Returns whether `slot` is stable, and otherwise asks for it during the next [`REQUEST_LIFETIME`].
+    pub fn request(&mut self, now: Duration, subject: Subject, slot: Slot) -> bool {
+        if self.is_stable(subject, slot) {
+            return true;
+        }
+        let inquiry = self.inquiries.entry(slot.chain()).or_default();
+        let awaited_end = &mut inquiry.awaited_ends[subject as usize];
+        if *awaited_end < slot.end() {
+            (*awaited_end, inquiry.attempt_count, inquiry.due_at, self.due_at) = (slot.end(), 0, now, Some(now));
+        }
+        inquiry.requested_at = now;
+        false
+    }
+
+    /// Returns whether the members that have reported to lack `slot` include an honest one.
+    pub fn is_refuted(&self, samples: &Samples, subject: Subject, slot: Slot) -> bool {
+        self.inquiries.get(&slot.chain()).is_some_and(|inquiry| {
+            let lacking = inquiry.reports.iter().flatten().filter(|ends| ends[subject as usize] < slot.end());
+            lacking.count() >= samples.current().thresholds.feedback_threshold.into()
+        })
+    }
+
+    pub fn handle_reports(&mut self, voter: Voter, reports: &[ChainReport]) {
+        for report in reports {
+            let Some(inquiry) = self.inquiries.get_mut(&report.chain) else { continue };
+            let index = usize::from(voter.number);
+            inquiry.reports.resize(inquiry.reports.len().max(index + 1), None);
+            let ends = inquiry.reports[index].get_or_insert_default();
+            *ends = [ends[0].max(report.delivered_end), ends[1].max(report.recorded_end)];
+            (inquiry.has_new_reports, self.has_new_reports) = (true, true);
+        }
+    }
+
+    /// Counts the new reports.
+    pub fn count_reports(&mut self, samples: &Samples) {
+        if !std::mem::take(&mut self.has_new_reports) {
+            return;
+        }
+        let thresholds = samples.current().thresholds;
+        let sample_threshold = usize::from(thresholds.commit_threshold);
+        let committee_threshold =
+            (sample_threshold * usize::from(samples.committee().sample_size)).div_ceil(thresholds.sample_size.into());
+        for (&chain, inquiry) in self.inquiries.iter_mut().filter(|(_, inquiry)| inquiry.has_new_reports) {
+            inquiry.has_new_reports = false;
+            for subject in [Subject::Slot, Subject::Update] {
+                let find_end = |is_committee: bool, threshold: usize| {
+                    let voters = samples.voters().iter().filter(|voter| voter.is_in_committee || !is_committee);
+                    let reports = voters.filter_map(|voter| *inquiry.reports.get(usize::from(voter.number))?);
+                    let mut ends = Vec::from_iter(reports.map(|ends| ends[subject as usize]));
+                    ends.len().checked_sub(threshold).map_or(0, |index| *ends.select_nth_unstable(index).1)
+                };
+                let end = &mut self.stable_ends.entry(chain).or_default()[subject as usize];
+                *end = find_end(true, committee_threshold).max(find_end(false, sample_threshold)).max(*end);
+            }
+        }
+    }
+
+    /// Returns when there are reports to count or queries to send.
+    pub fn get_due_time(&self) -> Option<Duration> {
+        if self.has_new_reports { Some(Duration::ZERO) } else { self.due_at }
+    }
+
+    /// Returns the slots to ask each member for.
+    ///
+    /// `list_recent` returns the last recorded update of each sender. A query has room for some of them, and their reports
+    /// save the queries of most later replies.
+    pub fn poll_queries(
+        &mut self,
+        now: Duration,
+        samples: &Samples,
+        round_trip_time: Duration,
+        list_recent: impl FnOnce() -> Vec<Slot>,
+    ) -> Vec<(MemberId, Vec<Slot>)> {
+        if self.due_at.is_none_or(|due_at| now < due_at) {
+            return Vec::new();
+        }
+        self.remove_expired(now);
+        let (mut due, mut next_due_at) = (Vec::new(), None::<Duration>);
+        for (&chain, inquiry) in &mut self.inquiries {
+            let stable_ends = self.stable_ends.get(&chain).copied().unwrap_or_default();
+            let open_ends =
+                [0, 1].map(|index| Some(inquiry.awaited_ends[index]).filter(|&end| end > stable_ends[index]));
+            if open_ends == [None; 2] {
+                continue;
+            }
+            if now >= inquiry.due_at && due.len() < MAX_STABILITY_SLOTS {
+                let delay = FIRST_RETRY_DELAY.saturating_mul(2_u32.saturating_pow(inquiry.attempt_count));
+                inquiry.due_at = now + round_trip_time + delay.min(MAX_RETRY_DELAY);
+                inquiry.attempt_count += 1;
+                due.push((chain, open_ends.map(Option::unwrap_or_default)));
+            }
+            next_due_at = Some(next_due_at.map_or(inquiry.due_at, |due_at| due_at.min(inquiry.due_at)));
+        }
+        self.due_at = next_due_at;
+        let has_new_link = due.iter().any(|(chain, ends)| ends[1] > 0 && self.inquiries[chain].attempt_count == 1);
+        let extra_slots = if has_new_link { self.select_extra_slots(now, list_recent(), &due) } else { Vec::new() };
+        let list_slots = |voter: &Voter| {
+            let is_missing = |&&(chain, ends): &&(Slot, Ends)| {
+                let inquiry = &self.inquiries[&chain];
+                let report = inquiry.reports.get(usize::from(voter.number)).copied().flatten().unwrap_or_default();
+                (voter.is_in_committee || inquiry.attempt_count > COMMITTEE_ATTEMPT_COUNT)
+                    && (report[0] < ends[0] || report[1] < ends[1])
+            };
+            let mut slots = Vec::from_iter(
+                due.iter().filter(is_missing).map(|(chain, ends)| chain.with_index(ends[0].max(ends[1]) - 1)),
+            );
+            slots.extend(extra_slots.iter().filter(|_| voter.is_in_committee));
+            (!slots.is_empty()).then_some((voter.member, slots))
+        };
+        samples.voters().iter().filter_map(list_slots).collect()
+    }
+
+    /// Selects the chains with the most updates that are not known to be stable.
+    fn select_extra_slots(&mut self, now: Duration, mut slots: Vec<Slot>, due: &[(Slot, Ends)]) -> Vec<Slot> {
+        slots.retain(|&slot| {
+            !self.is_stable(Subject::Update, slot)
+                && due.binary_search_by_key(&slot.chain(), |&(chain, _)| chain).is_err()
+        });
+        slots.sort_by_cached_key(|&slot| std::cmp::Reverse(slot.end() - self.get_end(Subject::Update, slot)));
+        slots.truncate(MAX_STABILITY_SLOTS - due.len());
+        slots.iter().for_each(|slot| self.inquiries.entry(slot.chain()).or_default().requested_at = now);
+        slots
+    }
+
+    pub fn remove_expired(&mut self, now: Duration) {
+        self.inquiries.retain(|_, inquiry| now < inquiry.requested_at + REQUEST_LIFETIME);
+    }
+}
