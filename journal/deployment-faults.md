@@ -51,7 +51,7 @@ first start and after the loss of both markers. A file without that line and wit
 unacknowledged bytes: the same 800 subscribers leave 0 MiB in closed sockets and 64 MiB in the 256 open ones.
 
 Answering half-closed requests opened the same hole again: the client's FIN ends the connection as soon as the kernel has accepted the response. Such a connection now keeps its permit, and counts as
-stalled, until its queue is empty. The other cost of half-closes is that a FIN no longer shows that a client has left. A stream notices that at a write, so within two heartbeats, and a waiting publish at
+stalled, until its queue is empty. The other cost of half-closes is that a FIN no longer shows that a client has left. A stream notices that at a write, so within two heartbeats (4 s when measured), and a waiting publish at
 its timeout or at the connection limit.
 
 A POST without `Content-Length` or chunks has an empty body by RFC 9112, whatever follows its headers, so it published an empty update. It now gets 411. I expected no correct client to send one, but hyper

@@ -45,6 +45,7 @@ pub fn guess_content_type(path: Option<&Path>, payload: &[u8]) -> &'static str {
         "dcm" => "application/dicom",
         "amr" => "audio/amr",
         "m4a" => "audio/mp4",
+        "vcf" => "text/vcard",
         "yaml" | "yml" => "application/yaml",
         // Map formats share these extensions with OpenPGP, FrameMaker, MIDI and chemistry files.
         "asc" | "mif" | "mid" | "xyz" | "map" => generic,

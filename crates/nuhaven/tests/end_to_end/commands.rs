@@ -145,6 +145,7 @@ fn publish_signs_the_types_of_field_formats_and_get_decodes_the_charset() {
         ("area.gpkg", "application/geopackage+sqlite3"),
         ("wind.grib2", "application/grib"),
         ("depth.asc", "text/plain"),
+        ("contacts.vcf", "text/vcard"),
     ] {
         let text = publish_file(name, b"x", "");
         assert!(text.ends_with(&format!("  {expected}\n  | x\n")), "{text}");
