@@ -18,7 +18,7 @@ use crate::disk_space::{DiskMonitor, SizeLimit};
 use crate::driver::{self, Clock};
 use crate::files::{check_token_marker, claim_data_directory, read_key, read_roster, write_token_marker};
 use crate::logger::{flush_logger, install_logger};
-use crate::outbox::{OperationHook, Outbox, StoredOutbox};
+use crate::legacy_outbox::{Import, LogState};
 use crate::reload::Reloader;
 use crate::roster_backup::RosterBackup;
 use crate::server::{self, Server};
@@ -26,7 +26,7 @@ use crate::server::{self, Server};
 /// Every file operation may hang, so the roster backup, the disk monitor and a reload have one more thread each, and work
 /// that needs no file has another. All but the first start on demand.
 const MAX_REPLAY_THREADS: usize =
-    driver::LOG_READ_THREAD_COUNT + driver::QUEUE_READ_THREAD_COUNT + driver::OUTBOX_THREAD_COUNT + 4;
+    driver::LOG_READ_THREAD_COUNT + 4;
 
 /// What a test driver may substitute.
 pub struct Hooks {
@@ -37,7 +37,6 @@ pub struct Hooks {
     pub wrap_engine: Box<dyn FnOnce(Engine) -> Box<dyn Protocol>>,
     /// Added to the wall clock.
     pub clock_offset_ms: i64,
-    pub outbox_hook: Option<OperationHook>,
 }
 
 impl Default for Hooks {
@@ -47,7 +46,6 @@ impl Default for Hooks {
             api_listener: None,
             wrap_engine: Box::new(|engine| Box::new(engine)),
             clock_offset_ms: 0,
-            outbox_hook: None,
         }
     }
 }
@@ -125,6 +123,7 @@ pub fn run_until(
         .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;
     let roster = rosters.current().roster().clone();
     let clock = Clock::new(hooks.clock_offset_ms);
+    let log_state = LogState::new(&recovered);
     let setup = Setup {
         settings: config.to_settings(),
         key: key.clone(),
@@ -136,8 +135,7 @@ pub fn run_until(
     };
     let mut engine = Engine::new(clock.now(), setup)?;
     claim_data_directory(&config.data_directory, engine.member_id())?;
-    let stored_outbox = StoredOutbox::open(&config.data_directory, &mut engine, hooks.outbox_hook)
-        .with_context(|| format!("cannot open the outbox in {:?}", config.data_directory))?;
+    let import = Import::start(&config.data_directory, log_state, &mut engine)?;
     let member_id = engine.member_id();
     let endpoint = Endpoint::new(socket, &key, member_id, roster.clone(), config.to_transport_config())?;
     // `spawn_blocking` panics if the pool has no thread and the system refuses a new one.
@@ -147,8 +145,11 @@ pub fn run_until(
     let max_size_mib = config.retention.max_size_mib;
     tracing::info!(name, %peer_address, %api_address, roster_version = roster.version, max_size_mib, "node started");
 
-    let outbox = Outbox::new(stored_outbox, handle.clone(), reader.clone());
-    runtime.spawn(outbox.clone().run_signer());
+    if runtime.block_on(api::wait_until_durable(&handle, import.batch)).is_ok()
+        && let Err(error) = import.remove_directory()
+    {
+        handle.report_storage_failure(format!("cannot remove the imported outbox directory: {error}"));
+    }
     runtime.spawn(roster_backup.write_changes(handle.clone(), configured_roster));
     runtime.spawn(disk.clone().report_space(handle.clone()));
     let reloader = Reloader {
@@ -158,7 +159,7 @@ pub fn run_until(
         handle: handle.clone(),
     };
     runtime.spawn(reloader.handle_signals(hangup));
-    let router = api::create_router(member_id, handle.clone(), reader.clone(), outbox.clone(), tokens, disk, &server);
+    let router = api::create_router(member_id, handle.clone(), reader.clone(), tokens, disk, &server);
     let end_waits = async || drop(handle.call(|event_loop| event_loop.limit_publish_timeouts(Duration::ZERO)).await);
     let serve = server.serve(router, end_waits, async {
         tokio::select! {

@@ -15,7 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Print this update and its payload, instead of the list. Any id that `publish` printed for it works.
+    /// Print this update and its payload, instead of the list. It takes the message id or the outbox id.
     id: Option<String>,
     /// Wait until the update is saved. Fails if it can never be sent.
     #[arg(long, requires = "id")]
@@ -72,10 +72,10 @@ pub async fn wait_for_outcome(client: &Client, id: &str, timeout: Duration) -> n
     }
 }
 
-/// A recovering node may find that a failed update was saved. One that needs a new key may never finish its recovery.
+/// A recovering node may find that a failed update was saved. One that cannot send may never finish its recovery.
 fn has_final_state(Receipt { state, provisional, error, .. }: &Receipt) -> bool {
-    let needs_new_key = error.as_ref().is_some_and(|error| matches!(&*error.code, "revoked" | "equivocated"));
-    *state == MessageState::Saved || *state == MessageState::Failed && (!provisional || needs_new_key)
+    let cannot_send = error.as_ref().is_some_and(|error| matches!(&*error.code, "revoked" | "equivocated" | "fenced"));
+    *state == MessageState::Saved || *state == MessageState::Failed && (!provisional || cannot_send)
 }
 
 /// Returns the name of the state, and the cause of a failure.

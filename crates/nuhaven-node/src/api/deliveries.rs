@@ -11,7 +11,7 @@ use nuhaven_proto::types::Slot;
 use nuhaven_store::{Cursor, Direction, EntryBody, Filter, ReadError, ReadOptions, Reader};
 
 use super::body::BodyLimit;
-use super::messages::{Found, find_message};
+use super::lookup::{Found, find_message};
 use super::request::{PathId, Query, create_parameter_error};
 use super::stream_parameters::{FilterParameters, FormatParameters};
 use super::{Api, ApiError, ApiResult, Caller};
@@ -125,7 +125,7 @@ pub async fn list_replies(
     options.filter = Some(Arc::new(Filter { cited_ids, ..Filter::default() }));
     match found {
         Ok(Found::Delivered(..)) => {}
-        Ok(Found::Pending(..) | Found::Queued(..) | Found::Failed(..)) => start = end,
+        Ok(Found::Unsaved(..)) => start = end,
         // The replies to a pruned message may be retained.
         Err(error) => {
             if find_page_start(&api, start..end, 1, &options).await? == end.position() {

@@ -4,6 +4,7 @@ mod auth;
 mod body;
 mod deliveries;
 mod headers;
+mod lookup;
 mod messages;
 mod openapi;
 mod outbox;
@@ -26,7 +27,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
-use nuhaven_proto::{engine::Engine, types::MemberId};
+use nuhaven_proto::types::MemberId;
 use nuhaven_store::Reader;
 use pool::MemoryPool;
 pub use pool::{Lease, MAX_UNLEASED_SIZE, Pool};
@@ -35,7 +36,6 @@ pub use problem::ApiError;
 use crate::disk_space::DiskMonitor;
 use crate::driver::Handle;
 use crate::metrics::HttpMetrics;
-use crate::outbox::Outbox;
 use crate::server::{Connection, Server, ServerControl, Shutdown};
 use crate::stream::Streams;
 
@@ -50,7 +50,6 @@ pub struct Api {
     pub streams: Streams,
     pub shutdown: Shutdown,
     pub metrics: HttpMetrics,
-    pub outbox: Arc<Outbox>,
     pub memory: MemoryPool,
     /// Separate from `memory`, so that no reader can delay a revocation.
     roster_memory: MemoryPool,
@@ -69,7 +68,6 @@ pub fn create_router(
     member_id: MemberId,
     handle: Handle,
     reader: Reader,
-    outbox: Arc<Outbox>,
     tokens: Arc<Tokens>,
     disk: Arc<DiskMonitor>,
     server: &Server,
@@ -85,7 +83,6 @@ pub fn create_router(
         tokens,
         server: server.control().clone(),
         disk,
-        outbox,
         memory: MemoryPool::new(),
         roster_memory: MemoryPool::new(),
     });
@@ -122,14 +119,6 @@ pub fn create_router(
 /// Runs `function` off the HTTP thread. File operations go through a pool of [`Handle`], such as [`Handle::read_log`].
 pub async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(function).await.expect("the blocking task neither panics nor is cancelled")
-}
-
-/// Runs `read` on the engine thread. See [`Engine::try_read`].
-pub async fn read_engine<T: Send + 'static>(
-    handle: &Handle,
-    read: impl FnOnce(&mut Engine) -> T + Send + 'static,
-) -> ApiResult<T> {
-    Ok(handle.call(|event_loop| event_loop.engine().try_read(read)).await??)
 }
 
 pub fn check_storage(handle: &Handle) -> ApiResult<()> {

@@ -1,20 +1,18 @@
 //! Lists, reads and discards this node's updates that are not saved.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use nuhaven_client::types::{Deletion, MessageState, Outbox, OutboxEntry, Problem, Receipt, Scope};
+use nuhaven_client::types::{MessageState, Outbox, OutboxEntry, Problem, Receipt, Scope};
 use nuhaven_client::{convert_timestamp, get_content_type};
-use nuhaven_proto::engine::{FailedUpdate, FailureCause, PublishError};
-use nuhaven_proto::message::Header;
+use nuhaven_proto::engine::{self, Deletion, PublishError, UpdateState, UpdateStatus};
+use nuhaven_proto::message::{Header, OutboxId};
 
-use super::messages::{Found, find_message};
+use super::lookup::{Found, create_pruned_error, find_message, wait_for_fence};
 use super::request::{NoQuery, PathId, Query};
-use super::{Api, ApiError, ApiResult, Caller, read_engine, wait_until_durable};
-use crate::driver::SenderStatus;
-use crate::outbox::{Accepted, MAX_UPDATES_PER_JOB, Metadata, QueuedUpdate, get_failed_outbox_id, get_outbox_id};
+use super::{Api, ApiError, ApiResult, Caller, check_storage, wait_until_durable};
 use crate::stream::encode::get_member_name;
 
 /// List this node's pending, queued and failed updates
@@ -25,39 +23,20 @@ use crate::stream::encode::get_member_name;
 pub async fn list_outbox(State(api): State<Arc<Api>>, mut query: Query) -> ApiResult<Json<Outbox>> {
     let limit = query.take_one("limit")?.unwrap_or(usize::MAX);
     query.reject_unknown()?;
-    // If the recovery has ended, this compares the queue with its result. An error leaves the updates queued.
-    let _ = api.outbox.sign_queue().await;
-    while !api.handle.call(|event_loop| event_loop.engine().check_pending_messages(MAX_UPDATES_PER_JOB)).await?? {}
-    let outbox = api.outbox.clone();
-    let listing = read_engine(&api.handle, move |engine| {
-        let mut queued = outbox.list_queued();
-        queued.retain(|update| !outbox.is_published_again(engine, update));
-        let pending = engine.list_pending().into_iter().map(|header| (engine.get_pending_batch(header.id()), header));
-        (engine.list_failed(), pending.collect::<Vec<_>>(), queued, SenderStatus::new(engine))
-    });
-    let (mut failed, mut pending, mut queued, status) = listing.await?;
-    let batches = failed.iter().map(|update| update.batch).chain(pending.iter().map(|(batch, _)| *batch));
-    if wait_until_durable(&api.handle, batches.max().unwrap_or(0)).await.is_err() {
+    wait_for_fence(&api).await?;
+    let mut entries = api.handle.call(|event_loop| event_loop.engine().list_outbox()).await?;
+    let last_batch = entries.iter().map(|entry| entry.status.batch).max().unwrap_or(0);
+    if wait_until_durable(&api.handle, last_batch).await.is_err() {
         let durable_batch = api.handle.call(|event_loop| event_loop.engine().durable_batch()).await?;
-        failed.retain(|update| update.batch <= durable_batch);
-        pending.retain(|(batch, _)| *batch <= durable_batch);
+        entries.retain(|entry| entry.status.batch <= durable_batch);
     }
-    // The file of a queued update outlasts its signing.
-    if !queued.is_empty() {
-        let pending_ids = pending.iter().map(|(_, header)| get_outbox_id(header));
-        let pending_ids: HashSet<_> = pending_ids.collect();
-        queued.retain(|update| !update.is_waiting() || !pending_ids.contains(&update.outbox_id));
-        failed.retain(|update| api.outbox.find_queued(get_failed_outbox_id(update)).is_none());
-    }
-    let entries = (failed.iter().map(|update| describe_failed(&api, update, status.clone())))
-        .chain(pending.iter().map(|(_, header)| describe_signed(&api, header, MessageState::Pending, status.clone())))
-        .chain(queued.iter().map(|update| describe_queued(&api, update, status.clone())));
-    Ok(Json(Outbox { count: failed.len() + pending.len() + queued.len(), outbox: entries.take(limit).collect() }))
+    let outbox = entries.iter().take(limit).map(|entry| describe_entry(&api, entry)).collect();
+    Ok(Json(Outbox { count: entries.len(), outbox }))
 }
 
 /// Get the state and the payload of an update of this node
 #[utoipa::path(get, path = "/v1/outbox/{id}",
-    params(("id" = String, Path, description = "The outbox id, or any message id that the update has had")),
+    params(("id" = String, Path, description = "The outbox id or the message id")),
     responses(
         (status = 200, body = OutboxEntry, description = "The update, which may be saved"),
         (status = 404, description = "Unknown, pruned, or from another member"),
@@ -70,32 +49,20 @@ pub async fn get_outbox_entry(
     PathId(id): PathId,
     _: NoQuery,
 ) -> ApiResult<Json<OutboxEntry>> {
-    // An update without a payload has moved to its next state.
-    loop {
-        let (entry, payload) = match find_message(&api, id, true).await? {
-            Found::Delivered(_, delivery) if delivery.header.slot().sender != api.member_id => {
-                return Err(ApiError::new(404, "unknown_message", format!("message {id} is from another member")));
-            }
-            Found::Delivered(_, delivery) => (
-                describe_signed(&api, &delivery.header, MessageState::Saved, SenderStatus::default()),
-                delivery.payload,
-            ),
-            Found::Pending(message, status) => {
-                (describe_signed(&api, message.header(), MessageState::Pending, status), Some(message.payload()))
-            }
-            Found::Queued(update, status) => {
-                (describe_queued(&api, &update, status), api.outbox.read_queued_payload(update).await?)
-            }
-            Found::Failed(update, message, status) => {
-                let payload = message.map(|message| message.payload()).unwrap_or_default();
-                (describe_failed(&api, &update, status), Some(payload))
-            }
-        };
-        if let Some(payload) = payload {
-            let payload = caller.token.has_scope(Scope::Read).then(|| base64_simd::STANDARD.encode_to_string(payload));
-            return Ok(Json(OutboxEntry { payload, ..entry }));
+    let (entry, payload) = match find_message(&api, id, true).await? {
+        Found::Delivered(_, delivery) if delivery.header.slot().sender != api.member_id => {
+            return Err(ApiError::new(404, "unknown_message", format!("message {id} is from another member")));
         }
-    }
+        Found::Delivered(_, delivery) => (create_saved_entry(&delivery.header), delivery.payload),
+        Found::Unsaved(entry, None) if !matches!(entry.status.state, UpdateState::Failed(_)) => {
+            return Err(ApiError::new(503, "damaged", format!("the payload of update {id} is unreadable")));
+        }
+        Found::Unsaved(entry, payload) => (entry, payload),
+        Found::Pruned(message_id) => return Err(create_pruned_error(message_id)),
+    };
+    let encode_payload = || base64_simd::STANDARD.encode_to_string(payload.unwrap_or_default());
+    let payload = caller.token.has_scope(Scope::Read).then(encode_payload);
+    Ok(Json(OutboxEntry { payload, ..describe_entry(&api, &entry) }))
 }
 
 /// Discard a queued or failed update
@@ -110,83 +77,71 @@ pub async fn get_outbox_entry(
     ),
 )]
 pub async fn delete_outbox_entry(State(api): State<Arc<Api>>, PathId(id): PathId, _: NoQuery) -> ApiResult<StatusCode> {
-    let deletion = match find_message(&api, id, false).await? {
-        Found::Queued(update, _) => api.outbox.discard_update(update.outbox_id).await?,
-        Found::Failed(update, ..) => api.outbox.discard_update(get_failed_outbox_id(&update)).await?,
-        Found::Delivered(..) | Found::Pending(..) => None,
-    };
-    match deletion {
-        Some(Deletion::NeverSent) => Ok(StatusCode::NO_CONTENT),
-        Some(Deletion::OutcomeUnknown) => Ok(StatusCode::ACCEPTED),
-        None => {
-            // Another request may have deleted the update since the first lookup.
-            find_message(&api, id, false).await?;
-            let detail = format!("update {id} is signed and peers may hold it; publish a correction");
-            Err(ApiError::new(409, "already_signed", detail))
+    if let Found::Unsaved(entry, _) = find_message(&api, id, false).await? {
+        check_storage(&api.handle)?;
+        let outbox_id = entry.status.outbox_id;
+        if let Some((deletion, batch)) = api.handle.call(move |event_loop| event_loop.engine().delete_update(outbox_id)).await? {
+            wait_until_durable(&api.handle, batch).await?;
+            return Ok(match deletion {
+                Deletion::NeverSent => StatusCode::NO_CONTENT,
+                Deletion::OutcomeUnknown => StatusCode::ACCEPTED,
+            });
         }
+        // Since the first lookup, another request may have deleted the update, or it has a signature that is not durable.
+        find_message(&api, id, false).await?;
     }
+    let detail = format!("update {id} is signed and peers may hold it; publish a correction");
+    Err(ApiError::new(409, "already_signed", detail))
 }
 
-/// An `error`, or a send error in `status`, makes the state of an unsaved update `failed`.
-pub fn create_receipt(api: &Api, accepted: Accepted, error: Option<Problem>, status: SenderStatus) -> Receipt {
-    let Accepted { outbox_id, reference, state } = accepted;
-    let error = error.or(status.send_error.map(describe_send_error)).filter(|_| state != MessageState::Saved);
+/// While this member can send nothing, every unsaved update reads as failed.
+pub fn create_receipt(api: &Api, status: UpdateStatus) -> Receipt {
+    let UpdateStatus { outbox_id, reference, state, is_provisional, .. } = status;
+    let send_error = || api.handle.get_send_error().map(describe_send_error);
+    let (state, error) = match state {
+        UpdateState::Queued => (MessageState::Queued, send_error()),
+        UpdateState::Pending => (MessageState::Pending, send_error()),
+        UpdateState::Saved => (MessageState::Saved, None),
+        UpdateState::Failed(cause) => (MessageState::Failed, Some(*ApiError::from(cause).0)),
+    };
     Receipt {
-        id: reference.map_or(outbox_id, |reference| reference.id).to_string(),
-        outbox_id: outbox_id.to_string(),
+        id: reference.map_or(outbox_id.to_id(), |reference| reference.id).to_string(),
+        outbox_id: outbox_id.to_id().to_string(),
         sender: get_member_name(&api.handle.get_roster(), api.member_id).into_owned(),
         seq: reference.map_or(0, |reference| reference.slot.seq.0),
         state: if error.is_some() { MessageState::Failed } else { state },
         error,
-        provisional: status.is_recovering && state != MessageState::Saved,
+        provisional: is_provisional,
     }
 }
 
 fn describe_send_error(error: PublishError) -> Problem {
+    let needs_new_key = error != PublishError::Fenced;
     let ApiError(mut problem) = error.into();
-    problem.detail += "; the update is sent only if the node restarts with a new key that the roster lists";
+    if needs_new_key {
+        problem.detail += "; the update is sent only if the node restarts with a new key that the roster lists";
+    }
     *problem
 }
 
-pub fn describe_queued(api: &Api, update: &QueuedUpdate, status: SenderStatus) -> OutboxEntry {
-    let accepted = Accepted { outbox_id: update.outbox_id, reference: None, state: MessageState::Queued };
-    create_entry(create_receipt(api, accepted, update.metadata.error.clone(), status), &update.metadata)
-}
-
-pub fn describe_failed(api: &Api, update: &FailedUpdate, status: SenderStatus) -> OutboxEntry {
-    let ApiError(problem) = match update.cause {
-        FailureCause::Damaged => ApiError::new(503, "damaged", update.cause),
-        FailureCause::LostLink(_) => ApiError::new(422, "unknown_link", update.cause),
-        FailureCause::UnknownOutcome | FailureCause::Overtaken => ApiError::new(500, "outcome_unknown", update.cause),
-    };
-    let (outbox_id, reference) = (get_failed_outbox_id(update), Some(update.reference));
-    let accepted = Accepted { outbox_id, reference, state: MessageState::Failed };
-    let metadata = update.header.as_ref().map(get_metadata).unwrap_or_default();
-    create_entry(create_receipt(api, accepted, Some(*problem), status), &metadata)
-}
-
-pub fn describe_signed(api: &Api, header: &Header, state: MessageState, status: SenderStatus) -> OutboxEntry {
-    let accepted = Accepted { outbox_id: get_outbox_id(header), reference: Some(header.reference()), state };
-    create_entry(create_receipt(api, accepted, None, status), &get_metadata(header))
-}
-
-fn get_metadata(header: &Header) -> Metadata {
-    Metadata {
+fn create_saved_entry(header: &Header) -> engine::OutboxEntry {
+    let (outbox_id, reference) = (OutboxId::from_header(header), Some(header.origin()));
+    engine::OutboxEntry {
+        status: UpdateStatus { outbox_id, reference, state: UpdateState::Saved, is_provisional: false, batch: 0 },
         timestamp_micros: header.timestamp_micros(),
-        links: header.links().map(|link| link.id).collect(),
+        link_ids: header.links().map(|link| link.id).collect(),
         content_type: header.content_type().to_owned(),
         payload_size: header.payload_size(),
-        ..Metadata::default()
     }
 }
 
-fn create_entry(receipt: Receipt, metadata: &Metadata) -> OutboxEntry {
+fn describe_entry(api: &Api, entry: &engine::OutboxEntry) -> OutboxEntry {
     OutboxEntry {
-        receipt,
-        timestamp: format!("{:.6}", convert_timestamp(metadata.timestamp_micros)),
-        links: metadata.links.iter().map(ToString::to_string).collect(),
-        content_type: get_content_type(&metadata.content_type).to_owned(),
-        size: metadata.payload_size,
+        receipt: create_receipt(api, entry.status),
+        timestamp: format!("{:.6}", convert_timestamp(entry.timestamp_micros)),
+        links: entry.link_ids.iter().map(ToString::to_string).collect(),
+        content_type: get_content_type(&entry.content_type).to_owned(),
+        size: entry.payload_size,
         payload: None,
     }
 }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use nuhaven_client::types::Problem;
-use nuhaven_proto::engine::PublishError;
+use nuhaven_proto::engine::{FailureCause, PublishError};
 use nuhaven_proto::message::MessageError;
 use nuhaven_proto::roster::RosterError;
 use nuhaven_store::ReadError;
@@ -95,19 +95,29 @@ impl From<PublishError> for ApiError {
     fn from(error: PublishError) -> Self {
         match error {
             PublishError::Invalid(error) => error.into(),
-            PublishError::Recovering => Self::new(503, "recovering", error),
+            PublishError::Recovering | PublishError::HistoryUnknown => Self::new(503, "recovering", error),
             PublishError::Revoked(_) => Self::new(403, "revoked", error),
             PublishError::Equivocated => Self::new(403, "equivocated", error),
+            PublishError::Fenced => Self::new(403, "fenced", error),
             PublishError::UnknownLink(_) => Self::new(422, "unknown_link", error),
-            PublishError::KeyReused(_) | PublishError::KeyRemembered(_) => Self::new(422, "key_reused", error),
-            PublishError::Damaged(_) => Self::new(500, "outcome_unknown", error),
-            PublishError::UnverifiableRetry { .. } => Self::new(500, "unverifiable_retry", error),
+            PublishError::KeyReused(_) => Self::new(422, "key_reused", error),
+            PublishError::OutcomeUnknown { .. } => Self::new(500, "outcome_unknown", error),
             PublishError::Unreadable(_) => Self::new(503, "damaged", error),
             PublishError::QuotaExceeded { retry_after, .. } => {
                 Self::new(429, "quota_exceeded", error).with_retry_after(retry_after)
             }
             PublishError::OutboxFull { .. } | PublishError::Overloaded => Self::new(429, "outbox_full", error),
-            PublishError::KeysFull => Self::new(429, "keys_full", error),
+        }
+    }
+}
+
+impl From<FailureCause> for ApiError {
+    fn from(cause: FailureCause) -> Self {
+        match cause {
+            FailureCause::Damaged => Self::new(503, "damaged", cause),
+            FailureCause::LostLink(_) | FailureCause::UnknownLink(_) => Self::new(422, "unknown_link", cause),
+            FailureCause::KeyReused(_) => Self::new(422, "key_reused", cause),
+            FailureCause::UnknownOutcome | FailureCause::Overtaken => Self::new(500, "outcome_unknown", cause),
         }
     }
 }

@@ -9,14 +9,16 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use nuhaven_client::types::{MAX_PUBLISH_TIMEOUT_MS, MessageState, Receipt};
-use nuhaven_proto::message::{Content, MAX_PAYLOAD_SIZE};
-use nuhaven_proto::types::KeyHash;
+use nuhaven_proto::engine::{Link, PublishRequest, UpdateState, UpdateStatus};
+use nuhaven_proto::message::{MAX_LINK_COUNT, MAX_PAYLOAD_SIZE, MessageError, OutboxId};
+use nuhaven_proto::types::{KeyHash, MessageId};
 
 use super::body::BodyLimit;
 use super::outbox::create_receipt;
 use super::request::{Query, create_parameter_error, parse_id};
+use super::stream_parameters::parse_time;
 use super::{Api, ApiError, ApiResult, Caller};
-use crate::outbox::{PublishRequest, create_unresolved_link};
+use crate::publishing::PublishOutcome;
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 const MAX_IDEMPOTENCY_KEY_SIZE: usize = 1024;
@@ -25,9 +27,10 @@ const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYL
 /// Publish a message
 #[utoipa::path(post, path = "/v1/messages",
     params(
-        ("link" = Option<Vec<String>>, Query, description = "Id of a delivered message, or of an update in the outbox, to cite, at most 64 times"),
-        ("timeout_ms" = Option<u64>, Query, description = "How long to wait for `saved`; default 10000"),
+        ("link" = Option<Vec<String>>, Query, description = "Id of a message, or of an update in the outbox, to cite, at most 64 times"),
+        ("timeout_ms" = Option<u64>, Query, description = "How long to wait for cited messages and for `saved`; default 10000"),
         ("queue" = Option<bool>, Query, description = "Let a recovering node store the update and sign it later; default false"),
+        ("first_attempt" = Option<String>, Query, description = "For a retry, the RFC 3339 time of the first request with its Idempotency-Key"),
         ("Content-Encoding" = Option<String>, Header, description = "`gzip` or `deflate`; the decompressed body is the payload"),
         ("Idempotency-Key" = Option<String>, Header, description = "A retry with this key and token returns the same message"),
     ),
@@ -35,11 +38,12 @@ const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYL
     responses(
         (status = 201, body = Receipt, description = "Delivered at this node and on its disk"),
         (status = 202, body = Receipt, description = "On disk: pending or queued, or failed if the member cannot sign"),
+        (status = 403, description = "The member is revoked, has equivocated or is fenced"),
         (status = 413, description = "The payload is too large"),
         (status = 415, description = "The encoding is not supported"),
         (status = 422, description = "Unknown link, too many links, or a key reused with other content"),
         (status = 429, description = "The quota is exhausted, the outbox is full, or the node is overloaded"),
-        (status = 500, description = "The outcome is unknown; retry with the same key"),
+        (status = 500, description = "The update may have been published, by this request or an earlier attempt"),
         (status = 503, description = "Recovering, or storage has failed"),
     ),
 )]
@@ -53,29 +57,83 @@ pub async fn publish_message(
     let links = query.take_all("link");
     let timeout_ms = query.take_one("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
     let may_queue = query.take_one("queue")?.unwrap_or(false);
+    let first_attempt: Option<String> = query.take_one("first_attempt")?;
     query.reject_unknown()?;
     if timeout_ms > MAX_PUBLISH_TIMEOUT_MS {
         return Err(create_parameter_error(format!(
             "timeout_ms {timeout_ms} exceeds the limit {MAX_PUBLISH_TIMEOUT_MS}"
         )));
     }
-    let links = links.iter().map(|text| parse_id("link", text).map(create_unresolved_link));
+    let link_ids = links.iter().map(|text| parse_id("link", text)).collect::<ApiResult<Vec<_>>>()?;
+    let first_attempt_micros = first_attempt.map(|text| parse_time("first_attempt", &text)).transpose()?;
     let content_type = headers.get(header::CONTENT_TYPE).map(|value| value.as_bytes());
     let key = get_idempotency_key(&headers)?;
-    let content = Content {
-        attributes: Default::default(),
-        links: links.collect::<ApiResult<_>>()?,
-        content_type: String::from_utf8_lossy(content_type.unwrap_or_default()).into_owned(),
-        key_hash: key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key)),
-        payload: PAYLOAD_LIMIT.read_body(&headers, body).await?,
-        request_digest: None,
-    };
+    if first_attempt_micros.is_some() && key.is_none() {
+        return Err(create_parameter_error("first_attempt needs the Idempotency-Key of that attempt"));
+    }
+    let payload = PAYLOAD_LIMIT.read_body(&headers, body).await?;
     let (start, timeout) = (Instant::now(), Duration::from_millis(timeout_ms));
     let _protection = caller.connection.protect();
-    let request = PublishRequest { content, bare_key_hash: key.map(KeyHash::from_key), timeout, may_queue };
-    let accepted = api.outbox.publish(request).await?;
+    let request = PublishRequest {
+        key_hash: key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key)),
+        bare_key_hash: key.map(KeyHash::from_key),
+        links: resolve_links(&api, link_ids).await?,
+        content_type: String::from_utf8_lossy(content_type.unwrap_or_default()).into_owned(),
+        attributes: Default::default(),
+        payload,
+        first_attempt_micros,
+        may_queue,
+    };
+    let status = submit_request(&api, request, timeout).await?;
     api.metrics.record_publish(start.elapsed());
-    Ok(respond_with_receipt(create_receipt(&api, accepted, None, api.handle.get_sender_status())))
+    Ok(respond_with_receipt(create_receipt(&api, status)))
+}
+
+/// Looks up the delivered messages among `ids`, which keeps most reads of the log off the engine thread.
+async fn resolve_links(api: &Api, ids: Vec<MessageId>) -> ApiResult<Vec<Link>> {
+    if ids.len() > MAX_LINK_COUNT {
+        return Err(MessageError::LinkCount(ids.len()).into());
+    }
+    let mut links: Vec<_> = ids.into_iter().map(|id| Link { id, update: api.reader.find_recent_by_id(id) }).collect();
+    let needs_read = |link: &Link| link.update.is_none() && OutboxId::parse(link.id).is_none();
+    // Other clients' reads may occupy every thread of the pool.
+    if !links.iter().any(needs_read) {
+        return Ok(links);
+    }
+    let reader = api.reader.clone();
+    let read = api.handle.read_log(move || {
+        for link in links.iter_mut().filter(|link| needs_read(link)) {
+            link.update = reader.find_by_id(link.id)?;
+        }
+        Ok(links)
+    });
+    read.await
+}
+
+/// Every error but a 500 means that nothing is published.
+async fn submit_request(api: &Api, request: PublishRequest, timeout: Duration) -> ApiResult<UpdateStatus> {
+    let create_unknown_error = |cause| {
+        let detail = format!(
+            "{cause} while the update was being written, so it may be sent after a restart; retry with the same \
+             Idempotency-Key"
+        );
+        ApiError::new(500, "outcome_unknown", detail)
+    };
+    let outcome = api.handle.call_deferred(move |event_loop, reply| event_loop.publish(request, timeout, reply)).await;
+    match outcome.map_err(|_| create_unknown_error("the node stopped"))? {
+        PublishOutcome::Accepted(status) => match (status.state, status.reference) {
+            (UpdateState::Failed(cause), None) => Err(cause.into()),
+            (UpdateState::Failed(cause), Some(_)) => {
+                Err(ApiError::new(500, "outcome_unknown", format!("the node has stopped sending the signed update: {cause}")))
+            }
+            _ => Ok(status),
+        },
+        PublishOutcome::Refused(error) => Err(error.into()),
+        PublishOutcome::StorageFailed => {
+            Err(ApiError::from_storage_error(api.handle.get_storage_error().unwrap_or_default()))
+        }
+        PublishOutcome::Unknown => Err(create_unknown_error("storage failed")),
+    }
 }
 
 pub fn respond_with_receipt(receipt: Receipt) -> Response {

@@ -135,7 +135,7 @@ fn parse_media_type(text: &str) -> ApiResult<String> {
 }
 
 /// Returns Unix microseconds, rounded up.
-fn parse_time(name: &str, text: &str) -> ApiResult<u64> {
+pub fn parse_time(name: &str, text: &str) -> ApiResult<u64> {
     parse_unix_micros(text).or_else(|| parse_unix_micros(&restore_plus_signs(text))).ok_or_else(|| {
         create_parameter_error(format!(
             "{name} {text:?} is not an RFC 3339 time with an offset, such as 2027-01-08T05:00:00Z"

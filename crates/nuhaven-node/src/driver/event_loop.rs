@@ -5,24 +5,20 @@ use std::{thread, time::Duration};
 
 use nuhaven_client::types::{Heartbeat, NodeProblem, NodeState};
 use nuhaven_net::Endpoint;
-use nuhaven_proto::engine::{self, Engine, Event, Output, Protocol, PublishError};
-use nuhaven_proto::message::Content;
+use nuhaven_proto::engine::{self, Engine, Event, Output, Protocol, PublishRequest};
 use nuhaven_proto::storage::FinishedLookup;
 use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
-use super::held_publishes::{HeldPublishes, Publish};
 use super::huge_pages::HugePageSwitch;
 use super::problems::{self, ProblemLog};
-use super::waiters::{PublishOutcome, Waiters};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
-use super::{Clock, Job, MAX_FINISHED_LOOKUPS, SenderStatus, Shared};
+use super::{Clock, Job, MAX_FINISHED_LOOKUPS, Shared};
+use crate::publishing::{PublishOutcome, PublishRequests};
 
 /// Keeps a burst of client requests from delaying peer traffic.
 const MAX_JOBS_PER_ITERATION: usize = 256;
-/// All held requests at once would overload the node again.
-const MAX_RETRIED_PUBLISHES_PER_ITERATION: usize = 2;
 const HEARTBEAT_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RECEIVE_TIME: Duration = Duration::from_millis(250);
 const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -35,8 +31,7 @@ pub struct EventLoop {
     clock: Clock,
     now: Now,
     output: Output,
-    waiters: Waiters,
-    held_publishes: HeldPublishes,
+    publish_requests: PublishRequests<oneshot::Sender<PublishOutcome>>,
     read_interval: ReadInterval,
     huge_pages: HugePageSwitch,
     problem_log: ProblemLog,
@@ -86,8 +81,7 @@ impl EventLoop {
             clock,
             now: clock.now(),
             output: Output::default(),
-            waiters: Waiters::default(),
-            held_publishes: HeldPublishes::default(),
+            publish_requests: PublishRequests::default(),
             read_interval: ReadInterval::default(),
             huge_pages: HugePageSwitch::default(),
             problem_log: ProblemLog::default(),
@@ -103,37 +97,17 @@ impl EventLoop {
         self.now
     }
 
-    /// Replies when the message is saved, or when `timeout` has passed and the message is on disk.
-    pub fn publish(&mut self, content: Content, timeout: Duration, reply: oneshot::Sender<PublishOutcome>) {
-        self.submit_publish(Publish::new(self.now.monotonic, content, timeout, reply));
-    }
-
-    fn submit_publish(&mut self, publish: Publish) {
+    /// See [`PublishRequests::submit`].
+    pub fn publish(&mut self, request: PublishRequest, timeout: Duration, reply: oneshot::Sender<PublishOutcome>) {
         if self.shared.storage_failure.get().is_some() {
-            return drop(publish.reply.send(PublishOutcome::StorageFailed));
+            return drop(reply.send(PublishOutcome::StorageFailed));
         }
-        let (refused, error) = match self.protocol.engine().publish(self.now, publish.content.clone()) {
-            Ok(published) => return self.waiters.insert(published, publish.deadline, publish.reply),
-            Err(error @ PublishError::Overloaded) => (self.held_publishes.try_hold(self.now.monotonic, publish), error),
-            Err(error) => (Some(publish), error),
-        };
-        if let Some(publish) = refused {
-            drop(publish.reply.send(PublishOutcome::Refused(error)));
-        }
-    }
-
-    fn retry_held_publishes(&mut self) {
-        let times = std::iter::repeat_n(Duration::MAX, MAX_RETRIED_PUBLISHES_PER_ITERATION);
-        for time in times.chain(std::iter::repeat(self.now.monotonic)) {
-            let Some(publish) = self.held_publishes.pop_due(time) else { break };
-            self.submit_publish(publish);
-        }
+        self.publish_requests.submit(self.protocol.engine(), self.now, request, timeout, reply);
     }
 
     /// Makes every waiting publish reply within `timeout`.
     pub fn limit_publish_timeouts(&mut self, timeout: Duration) {
-        self.waiters.limit_deadlines(self.now.monotonic + timeout);
-        self.held_publishes.limit_deadlines(self.now.monotonic + timeout);
+        self.publish_requests.limit_deadlines(self.now.monotonic + timeout);
     }
 
     fn create_heartbeat(&mut self, status: &engine::Status) -> Heartbeat {
@@ -156,7 +130,6 @@ impl EventLoop {
     pub(super) fn refresh_snapshot(&mut self) {
         let mut snapshot = Snapshot::new(self.protocol.engine(), &self.endpoint, self.now.monotonic);
         snapshot.heartbeat = self.create_heartbeat(&snapshot.engine);
-        problems::add_failed_updates(&mut snapshot.engine, self.shared.count_failed.get().map_or(0, |count| count()));
         snapshot.problems = self.list_problems(&snapshot.engine);
         self.shared.health.lock().snapshot = snapshot;
     }
@@ -177,24 +150,20 @@ impl EventLoop {
             // A node that cannot write leaves the network, as if it had crashed, and keeps answering clients.
             let is_online = self.shared.storage_failure.get().is_none();
             let has_more_packets = is_online && self.receive_packets();
-            let durable_batch = self.poll_disk();
+            self.poll_disk();
             lookups
                 .try_iter()
                 .take(MAX_FINISHED_LOOKUPS)
                 .for_each(|result| self.protocol.engine().handle_lookup(self.now, result));
-            self.retry_held_publishes();
             let mut job_count = 0;
             for job in std::iter::from_fn(|| jobs.try_recv().ok()).take(MAX_JOBS_PER_ITERATION) {
                 job(&mut self);
                 job_count += 1;
             }
-            self.refresh_sender_status();
             if is_online {
                 self.handle_output();
-                self.waiters.handle_timeouts(self.now.monotonic, durable_batch);
-            } else {
-                self.waiters.handle_storage_failure(durable_batch);
             }
+            self.answer_publishes(is_online);
             self.refresh_heartbeat();
             if has_more_packets || job_count == MAX_JOBS_PER_ITERATION {
                 continue;
@@ -210,16 +179,14 @@ impl EventLoop {
         }
     }
 
-    /// Returns the last durable batch. Call it after reading the socket: on a node without spare CPU, the previous
-    /// iteration's sync ends during that time.
-    fn poll_disk(&mut self) -> u64 {
+    /// Call it after reading the socket: on a node without spare CPU, the previous iteration's sync ends during that time.
+    fn poll_disk(&mut self) {
         let durable_batch = self.shared.durable_batch.load(Ordering::Acquire);
         if durable_batch > self.engine().durable_batch() {
             self.engine().handle_durable(durable_batch);
             let end = self.reader.get_end_cursor();
             self.shared.log_end.send_if_modified(|cursor| std::mem::replace(cursor, end) != end);
         }
-        durable_batch
     }
 
     /// Empties the socket, so that a node without enough CPU runs larger batches and sees how far behind it is.
@@ -246,35 +213,18 @@ impl EventLoop {
             }
         }
         self.endpoint.send_all(self.clock.origin.elapsed(), &mut self.output.transmits);
-        let member_id = self.engine().member_id();
         for event in self.output.events.drain(..) {
-            match event {
-                Event::Delivered(header) if header.slot().sender == member_id => {
-                    // A waiter follows the latest copy of its update, and an earlier one can be delivered first.
-                    let engine = self.protocol.engine();
-                    for id in engine.list_pending_ids(header.key_hash()) {
-                        if let Ok(Some(original)) = engine.try_read(|engine| engine.find_saved_original(id))
-                            && original.reference == header.reference()
-                        {
-                            self.waiters.handle_replacement(id, original);
-                        }
-                    }
-                    self.waiters.handle_delivery(header.reference());
-                }
-                Event::Replaced { old, new } => self.waiters.handle_replacement(old, new),
-                Event::Failed(update) => self.waiters.handle_failure(update.reference.id, update.cause),
-                Event::Delivered(_) | Event::RosterChanged(_) => {}
-            }
+            self.publish_requests.handle_event(self.protocol.engine(), &event);
         }
     }
 
-    /// No publish waits for a delivery while the node can send nothing.
-    fn refresh_sender_status(&mut self) {
-        let status = SenderStatus::new(self.engine());
-        if status.send_error.is_some() {
-            self.waiters.limit_deadlines(self.now.monotonic);
-        }
-        *self.shared.sender_status.lock() = status;
+    fn answer_publishes(&mut self, is_online: bool) {
+        let (engine, requests) = (self.protocol.engine(), &mut self.publish_requests);
+        requests.retain_connected(|reply| !reply.is_closed());
+        let outcomes =
+            if is_online { requests.poll_outcomes(engine, self.now) } else { requests.handle_storage_failure(engine) };
+        *self.shared.send_error.lock() = engine.get_send_error();
+        outcomes.into_iter().for_each(|(reply, outcome)| drop(reply.send(outcome)));
     }
 
     fn refresh_heartbeat(&mut self) {
@@ -320,7 +270,7 @@ impl EventLoop {
     fn wait_for_input(&self, is_online: bool) {
         let now = self.clock.origin.elapsed();
         let deadlines =
-            [Some(self.protocol.next_deadline()), self.endpoint.next_deadline(), self.waiters.next_deadline()];
+            [Some(self.protocol.next_deadline()), self.endpoint.next_deadline(), self.publish_requests.next_deadline()];
         let deadline = deadlines.into_iter().flatten().filter(|_| is_online).fold(now + MAX_WAIT, Duration::min);
         self.endpoint.wait(&self.shared.waker, deadline.saturating_sub(now), is_online);
     }

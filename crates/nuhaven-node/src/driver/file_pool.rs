@@ -1,5 +1,4 @@
-//! Runs the file operations of HTTP tasks. Each pool has its own thread limit, so that operations which hang in one
-//! leave threads for the others, and for work that needs no file.
+//! Runs the clients' reads of the log. Its thread limit leaves threads for work that needs no file, even if reads hang.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,13 +10,8 @@ use super::Clock;
 use crate::api::run_blocking;
 
 pub const LOG_READ_THREAD_COUNT: usize = 4;
-pub const QUEUE_READ_THREAD_COUNT: usize = LOG_READ_THREAD_COUNT;
-pub const OUTBOX_THREAD_COUNT: usize = 1;
 
 pub struct FilePool {
-    /// Describes one of its operations in the status.
-    pub operation_name: &'static str,
-    thread_count: usize,
     permits: Arc<Semaphore>,
     clock: Clock,
     /// One for each running operation, which may access files any number of times.
@@ -25,9 +19,8 @@ pub struct FilePool {
 }
 
 impl FilePool {
-    pub fn new(operation_name: &'static str, thread_count: usize, clock: Clock) -> Arc<Self> {
-        let permits = Arc::new(Semaphore::new(thread_count));
-        Arc::new(Self { operation_name, thread_count, permits, clock, running: Mutex::default() })
+    pub fn new(clock: Clock) -> Arc<Self> {
+        Arc::new(Self { permits: Arc::new(Semaphore::new(LOG_READ_THREAD_COUNT)), clock, running: Mutex::default() })
     }
 
     /// If the caller is cancelled before a thread is free, `operation` never runs.
@@ -49,7 +42,7 @@ impl FilePool {
 
     /// Returns the latest progress of any operation if every thread is in use.
     pub fn get_exhaustion_time(&self) -> Option<Duration> {
-        self.list_progress_times().get(self.thread_count - 1).copied()
+        self.list_progress_times().get(LOG_READ_THREAD_COUNT - 1).copied()
     }
 
     /// Returns the start of each running operation's latest file access, ascending.

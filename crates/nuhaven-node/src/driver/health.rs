@@ -19,7 +19,7 @@ pub struct Health {
     /// The start of the read that the lookup thread is running. Deliveries can wait for it.
     pub lookup_start_time: Option<Duration>,
     /// One blocked operation is a problem. A pool whose threads are all blocked counts as a blocked disk.
-    pub file_pools: [Arc<FilePool>; 3],
+    pub log_pool: Arc<FilePool>,
 }
 
 impl Health {
@@ -38,10 +38,9 @@ impl Health {
         let threads = [
             ("engine_stalled", "the engine thread", Some(self.snapshot.uptime)),
             ("disk_stalled", "the disk thread", self.get_disk_progress_time()),
+            ("disk_stalled", "a client's read of the log", self.log_pool.get_oldest_progress_time()),
         ];
-        let pools =
-            self.file_pools.iter().map(|pool| ("disk_stalled", pool.operation_name, pool.get_oldest_progress_time()));
-        for (kind, subject, progress_time) in threads.into_iter().chain(pools) {
+        for (kind, subject, progress_time) in threads {
             let blocked_time = now.saturating_sub(progress_time.unwrap_or(now));
             snapshot.problems.extend((blocked_time >= STALL_TIMEOUT).then(|| NodeProblem {
                 kind: kind.to_owned(),
@@ -57,8 +56,7 @@ impl Health {
 
     /// Returns the time without progress of the engine thread and of the disk, or zero if it is not overdue.
     fn get_blocked_times(&self, now: Duration) -> [Duration; 2] {
-        let exhaustion_times = self.file_pools.iter().filter_map(|pool| pool.get_exhaustion_time());
-        let disk_time = exhaustion_times.chain(self.get_disk_progress_time()).min();
+        let disk_time = self.log_pool.get_exhaustion_time().into_iter().chain(self.get_disk_progress_time()).min();
         [self.snapshot.uptime, disk_time.unwrap_or(now)].map(|progress_time| {
             Some(now.saturating_sub(progress_time)).filter(|age| *age >= MAX_PROGRESS_INTERVAL).unwrap_or_default()
         })

@@ -3,10 +3,8 @@
 mod event_loop;
 mod file_pool;
 mod health;
-mod held_publishes;
 mod huge_pages;
 mod problems;
-mod waiters;
 mod wake_limiter;
 
 use std::collections::BTreeMap;
@@ -19,18 +17,17 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, anyhow};
 pub use event_loop::{EventLoop, Snapshot};
 use file_pool::FilePool;
-pub use file_pool::{LOG_READ_THREAD_COUNT, OUTBOX_THREAD_COUNT, QUEUE_READ_THREAD_COUNT};
+pub use file_pool::LOG_READ_THREAD_COUNT;
 pub use health::STALL_TIMEOUT;
 use health::{Health, MAX_PROGRESS_INTERVAL};
 use nuhaven_client::types::Heartbeat;
 use nuhaven_net::{Endpoint, Waker};
-use nuhaven_proto::engine::{Engine, NodeState, Protocol, PublishError};
+use nuhaven_proto::engine::{NodeState, Protocol, PublishError};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::storage::FinishedLookup;
 use nuhaven_proto::types::Now;
 use nuhaven_store::{Cursor, Flusher, Reader, StoreError, try_read_from_memory};
 use tokio::sync::{mpsc, oneshot, watch};
-pub use waiters::PublishOutcome;
 
 const MAX_QUEUED_JOBS: usize = 1024;
 /// Bounds the messages between the lookup thread and the engine thread at 8.6 MB.
@@ -53,20 +50,6 @@ impl Clock {
     pub fn now(self) -> Now {
         let unix_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         Now { monotonic: self.origin.elapsed(), unix_micros: unix_micros.saturating_add_signed(self.offset_micros) }
-    }
-}
-
-/// What applies to all unsaved updates of this node.
-#[derive(Clone, Default)]
-pub struct SenderStatus {
-    /// The reason why the node can send nothing.
-    pub send_error: Option<PublishError>,
-    pub is_recovering: bool,
-}
-
-impl SenderStatus {
-    pub fn new(engine: &Engine) -> Self {
-        Self { send_error: engine.get_send_error(), is_recovering: engine.state() == NodeState::Recovering }
     }
 }
 
@@ -112,16 +95,6 @@ impl Handle {
         }
     }
 
-    /// Runs `read`, which reads a queued update for a client, off the HTTP thread and the thread that changes the outbox.
-    pub async fn read_queue<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
-        self.shared.queue_read_pool.run_operation(read).await
-    }
-
-    /// Runs `operation`, which uses files of the outbox directory, off the HTTP thread.
-    pub async fn access_outbox<T: Send + 'static>(&self, operation: impl FnOnce() -> T + Send + 'static) -> T {
-        self.shared.outbox_pool.run_operation(operation).await
-    }
-
     pub async fn wait_for_exit(&self) {
         self.jobs.closed().await;
     }
@@ -139,14 +112,10 @@ impl Handle {
         self.shared.external_problems.lock().insert(kind, detail);
     }
 
-    /// Sets the read error for which the queued updates wait.
-    pub fn set_queue_read_error(&self, error: Option<String>) {
-        self.set_problem("outbox_stalled", error);
-    }
-
-    /// Sets the function that counts the failed updates of which the engine knows nothing. It must not block.
-    pub fn set_failed_counter(&self, count_failed: impl Fn() -> usize + Send + Sync + 'static) {
-        self.shared.count_failed.get_or_init(|| Box::new(count_failed));
+    /// Returns the wall-clock time at which the node started.
+    pub fn get_start_micros(&self) -> u64 {
+        let Now { monotonic, unix_micros } = self.shared.clock.now();
+        unix_micros.saturating_sub(monotonic.as_micros() as u64)
     }
 
     pub fn get_roster(&self) -> Arc<Roster> {
@@ -169,9 +138,9 @@ impl Handle {
         Ok(self.shared.health.lock().get_snapshot(self.shared.clock.origin.elapsed()))
     }
 
-    /// It is at least as recent as every reply to a publish.
-    pub fn get_sender_status(&self) -> SenderStatus {
-        self.shared.sender_status.lock().clone()
+    /// Returns why this member can send nothing. It is at least as recent as every reply to a publish.
+    pub fn get_send_error(&self) -> Option<PublishError> {
+        self.shared.send_error.lock().clone()
     }
 
     /// Takes the node off the network, and stops all writes and confirmations until it restarts.
@@ -210,29 +179,24 @@ pub fn start(
     reader: Reader,
     clock: Clock,
 ) -> Result<(Handle, Threads)> {
-    let log_pool = FilePool::new("a client's read of the log", LOG_READ_THREAD_COUNT, clock);
-    let queue_read_pool = FilePool::new("a client's read of a queued update", QUEUE_READ_THREAD_COUNT, clock);
-    let outbox_pool = FilePool::new("a file operation in the outbox directory", OUTBOX_THREAD_COUNT, clock);
+    let log_pool = FilePool::new(clock);
     let shared = Arc::new(Shared {
         waker: Waker::new()?,
         durable_batch: AtomicU64::new(0),
         is_stopping: AtomicBool::new(false),
         storage_failure: OnceLock::new(),
-        sender_status: parking_lot::Mutex::new(SenderStatus::new(protocol.engine())),
+        send_error: parking_lot::Mutex::new(protocol.engine().get_send_error()),
         external_problems: parking_lot::Mutex::default(),
-        count_failed: OnceLock::new(),
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
         clock,
         health: parking_lot::Mutex::new(Health {
             lookup_start_time: None,
-            file_pools: [log_pool.clone(), queue_read_pool.clone(), outbox_pool.clone()],
+            log_pool: log_pool.clone(),
             snapshot: Snapshot::new(protocol.engine(), &endpoint, clock.origin.elapsed()),
             disk_progress_time: Some(clock.origin.elapsed()),
         }),
         log_end: watch::Sender::new(reader.get_end_cursor()),
         log_pool,
-        queue_read_pool,
-        outbox_pool,
     });
     let (jobs, job_receiver) = mpsc::channel(MAX_QUEUED_JOBS);
     let event_loop = EventLoop::new(protocol, endpoint, reader.clone(), shared.clone(), clock);
@@ -258,17 +222,14 @@ struct Shared {
     durable_batch: AtomicU64,
     is_stopping: AtomicBool,
     storage_failure: OnceLock<StorageFailure>,
-    sender_status: parking_lot::Mutex<SenderStatus>,
+    send_error: parking_lot::Mutex<Option<PublishError>>,
     /// The details of the problems of which the engine knows nothing, by kind.
     external_problems: parking_lot::Mutex<BTreeMap<&'static str, Option<String>>>,
-    count_failed: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     roster: watch::Sender<Arc<Roster>>,
     clock: Clock,
     health: parking_lot::Mutex<Health>,
     log_end: watch::Sender<Cursor>,
     log_pool: Arc<FilePool>,
-    queue_read_pool: Arc<FilePool>,
-    outbox_pool: Arc<FilePool>,
 }
 
 impl Shared {

@@ -34,13 +34,6 @@ pub fn list_problems(
     problems.map(|(kind, detail)| NodeProblem { kind: kind.to_owned(), detail }).collect()
 }
 
-/// Adds `queued_count` updates that have failed before the engine signed them.
-pub fn add_failed_updates(status: &mut Status, queued_count: usize) {
-    match status.problems.iter_mut().find(|problem| matches!(problem, Problem::FailedUpdates(_))) {
-        Some(Problem::FailedUpdates(count)) => *count += queued_count,
-        _ => status.problems.extend((queued_count > 0).then_some(Problem::FailedUpdates(queued_count))),
-    }
-}
 
 #[derive(Default)]
 pub struct ProblemLog {
