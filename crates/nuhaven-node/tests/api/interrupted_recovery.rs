@@ -1,52 +1,43 @@
 //! Ends the log at each of its operations in turn, while a node with pending and queued updates recovers.
 
-use std::time::Duration;
+use nuhaven_client::types::{MessageState, Receipt, Status};
+use nuhaven_node::Hooks;
 
-use nuhaven_client::types::{Receipt, Status};
-use nuhaven_node::files::read_roster;
-use nuhaven_proto::storage::Record;
-
-use crate::aliases::create_plain;
-use crate::history::{Incarnation, append_records, write_deliveries};
+use crate::history::{Incarnation, write_deliveries};
 use crate::network::{Network, Node, RequestExt, wait_until};
-use crate::outbox::{create_request, list_receipts};
-use crate::outbox_states::read_messages;
+use crate::outbox::{create_request, list_receipts, queue_update, read_sent_texts};
 
-/// Node 0 has the update "pending" in `incarnation`, has restarted alone, and has queued "queued". No node runs.
-pub fn create_network(incarnation: u32) -> Network {
-    let mut network = Network::create(2, |_| {});
-    let pending = Incarnation::new(&network, 0, incarnation).sign_text("pending");
+/// Node 0 has the update "pending", has restarted alone, and has queued "queued". No node runs.
+fn create_network() -> Network {
+    let mut network = Network::start(2, |_| {});
+    network.nodes[1].stop();
     let node = &mut network.nodes[0];
-    append_records(node, [Record::Incarnation(pending.header().slot().seq), Record::Message(&pending)]);
+    assert_eq!(create_request(node, "pending", "timeout_ms=0").expect_json::<Receipt>(202).state, MessageState::Pending);
+    node.stop();
     node.start();
-    create_request(node, "queued", "").expect_json::<Receipt>(202);
+    queue_update(node, "queued");
     node.stop();
     network
 }
 
-/// Node 0 has used another data directory, with which it has saved "newer" in incarnation 2.
-fn create_restored_network() -> Network {
-    let network = create_network(3);
-    let newer = Incarnation::new(&network, 0, 2).sign_text("newer");
-    write_deliveries(&network.nodes[1], &[create_plain(&newer)]);
-    network
-}
-
-/// Returns what node 1 has delivered before one more update of node 0.
-pub fn read_sent_texts(network: &mut Network) -> Vec<String> {
+/// Node 0 has since saved "newer" with another data directory, and with `clock_offset_ms`.
+fn create_restored_network(clock_offset_ms: i64) -> Network {
+    let mut network = create_network();
+    let node = &mut network.nodes[0];
+    let backup = node.file_system.take_snapshot();
+    node.file_system.remove_all_files();
+    node.start_with_hooks(move || Hooks { clock_offset_ms, ..Hooks::default() });
     network.start_stopped_nodes();
-    network.nodes[1].wait_for_delivery(&network.nodes[0].publish("last"));
-    let mut texts = read_messages(network.nodes[1].get("/v1/deliveries"));
-    assert_eq!(texts.pop().unwrap(), "last");
-    texts
+    network.nodes[1].wait_for_delivery(&network.nodes[0].publish("newer"));
+    network.nodes.iter_mut().for_each(Node::stop);
+    network.nodes[0].file_system.restore_snapshot(&backup);
+    network
 }
 
 /// Returns whether the log has failed before every update of `node` was saved or had failed.
 fn wait_for_fault(node: &Node) -> bool {
-    let is_answering = || node.get("/livez").timeout(Duration::from_millis(200)).send().is_ok();
-    wait_until("the end of the start", || !node.is_running() || is_answering());
-    let has_failed = || !node.is_running() || node.get("/v1/status").expect_json::<Status>(200).storage.error.is_some();
-    // A request for the outbox runs the signer, so it must not come earlier than the signer's own timer.
+    let is_running = node.wait_for_start();
+    let has_failed = || !is_running || node.has_storage_failed();
     let has_new_record = || !node.get("/v1/deliveries").read_ids().is_empty();
     let is_finished = || list_receipts(node).iter().all(|receipt| receipt.error.is_some());
     wait_until("a fault or the final states", || has_failed() || (has_new_record() && is_finished()));
@@ -70,23 +61,26 @@ fn check_each_log_operation(create_network: impl Fn() -> Network, expected: &[&s
 }
 
 #[test]
-fn queued_update_of_a_snapshot_is_not_sent_after_a_newer_one_with_a_lower_incarnation() {
-    assert_eq!(read_sent_texts(&mut create_restored_network()), ["newer"]);
+fn updates_of_a_backup_fail_after_a_newer_one_whatever_its_clock() {
+    for clock_offset_ms in [0, -7_200_000] {
+        let mut network = create_restored_network(clock_offset_ms);
+        assert_eq!(read_sent_texts(&mut network), ["newer"], "clock_offset_ms {clock_offset_ms}");
+        let codes = list_receipts(&network.nodes[0]).into_iter().map(|receipt| receipt.error.unwrap().code);
+        assert_eq!(codes.collect::<Vec<_>>(), ["outcome_unknown"; 2]);
+    }
 }
 
 #[test]
 fn restore_that_is_interrupted_at_any_log_operation_sends_no_overtaken_update() {
-    check_each_log_operation(create_restored_network, &["newer"]);
+    check_each_log_operation(|| create_restored_network(0), &["newer"]);
 }
 
 #[test]
 fn recovery_across_a_roster_change_that_is_interrupted_at_any_log_operation_fails_no_update() {
     let create_changed_network = || {
-        let network = create_network(3);
-        let (path, seed) = (&network.nodes[0].config.roster_file, network.spec.derive_authority_seed());
-        let roster = read_roster(path).unwrap();
-        let roster = roster.create_successor(seed, |draft| draft.members[1].quota.messages_per_second -= 1).unwrap();
-        std::fs::write(path, roster.encode()).unwrap();
+        let network = create_network();
+        let roster = network.create_second_roster(|draft| draft.members[1].quota.messages_per_second -= 1);
+        std::fs::write(&network.nodes[0].config.roster_file, roster).unwrap();
         network
     };
     check_each_log_operation(create_changed_network, &["pending", "queued"]);
@@ -98,7 +92,7 @@ fn restart_during_recovery(is_peer_reachable: bool) -> Vec<String> {
     let mut network = Network::create(2, |_| {});
     // A smaller message would be served from the journal in memory.
     let saved = Incarnation::new(&network, 0, 2).sign_text(&format!("{:60000}", "saved"));
-    write_deliveries(&network.nodes[1], &[create_plain(&saved)]);
+    write_deliveries(&network.nodes[1], &[(&saved, Default::default())]);
     let disk = network.nodes[1].file_system.clone();
     let read_guard = disk.block_reads(Some("lookup"));
     network.nodes[0].start();
@@ -106,11 +100,11 @@ fn restart_during_recovery(is_peer_reachable: bool) -> Vec<String> {
         network.nodes[1].start();
         wait_until("the report", || network.nodes[0].get("/v1/status").expect_json::<Status>(200).backlog_messages > 0);
     }
-    create_request(&network.nodes[0], "queued", "").expect_json::<Receipt>(202);
+    queue_update(&network.nodes[0], "queued");
     assert!(network.nodes[0].get("/v1/deliveries").read_ids().is_empty(), "precondition: the recovery is unfinished");
     network.nodes[0].stop();
     drop(read_guard);
-    read_sent_texts(&mut network).iter().map(|text| text.trim_end().to_owned()).collect()
+    read_sent_texts(&mut network)
 }
 
 #[test]
@@ -119,7 +113,6 @@ fn update_that_is_queued_after_a_disk_loss_survives_a_restart_during_the_recover
 }
 
 #[test]
-#[should_panic(expected = "known issue U35")]
-fn known_issue_u35_queued_update_fails_if_the_node_restarts_before_it_has_reached_its_peers() {
-    assert_eq!(restart_during_recovery(false), ["saved", "queued"], "known issue U35");
+fn update_that_is_queued_after_a_disk_loss_survives_a_restart_before_any_peer_is_reachable() {
+    assert_eq!(restart_during_recovery(false), ["saved", "queued"]);
 }

@@ -5,10 +5,10 @@ use std::net::{TcpListener, UdpSocket};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use nuhaven_client::types::{Checkpoint, Delivery, Problem, Receipt, StreamLine};
+use nuhaven_client::types::{Checkpoint, Delivery, Problem, Receipt, Status, StreamLine};
 use nuhaven_node::federation::{FederationSpec, NodeSpec};
 use nuhaven_node::{Config, Hooks};
-use nuhaven_proto::roster::Budget;
+use nuhaven_proto::roster::{Budget, RosterDraft};
 use nuhaven_store::MemoryFileSystem;
 use reqwest::Method;
 use reqwest::blocking::{Client, RequestBuilder, Response};
@@ -59,12 +59,20 @@ impl Network {
         network
     }
 
-    /// Returns when every node is ready.
+    /// Returns when every node is ready and can sign.
     pub fn start_stopped_nodes(&mut self) {
         self.nodes.iter_mut().filter(|node| node.running.is_none()).for_each(Node::start);
         for node in &self.nodes {
             node.wait_for_status("/readyz", 200);
         }
+        // This request waits for the fence, after which a node signs even if its peers stop.
+        self.nodes.iter().for_each(|node| drop(node.get("/v1/outbox?limit=0").send().unwrap()));
+    }
+
+    /// Returns the encoded successor of the first roster.
+    pub fn create_second_roster(&self, edit: impl FnOnce(&mut RosterDraft)) -> Vec<u8> {
+        let roster = nuhaven_node::files::read_roster(&self.nodes[0].config.roster_file).unwrap();
+        roster.create_successor(self.spec.derive_authority_seed(), edit).unwrap().encode().to_vec()
     }
 }
 
@@ -114,6 +122,17 @@ impl Node {
 
     pub fn is_running(&self) -> bool {
         self.running.as_ref().is_some_and(|(_, thread)| !thread.is_finished())
+    }
+
+    /// Returns whether the node answers. Otherwise its start has failed.
+    pub fn wait_for_start(&self) -> bool {
+        let is_answering = || self.get("/livez").timeout(Duration::from_millis(200)).send().is_ok();
+        wait_until("the end of the start", || !self.is_running() || is_answering());
+        self.is_running()
+    }
+
+    pub fn has_storage_failed(&self) -> bool {
+        self.get("/v1/status").expect_json::<Status>(200).storage.error.is_some()
     }
 
     /// Stops the node, and returns the new peer address that it has from its next start.

@@ -5,12 +5,9 @@ use std::time::Duration;
 use jiff::Timestamp;
 use nuhaven_client::Publication;
 use nuhaven_client::types::{Delivery, MessageState, Outbox, OutboxEntry, Receipt, Status};
-use nuhaven_node::files::read_roster;
-use nuhaven_proto::storage::Record;
 use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
 
-use crate::history::{Incarnation, append_records, get_id};
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, run_async, wait_until};
 
 pub fn start_recovering_node() -> Network {
@@ -33,16 +30,41 @@ pub fn list_receipts(node: &Node) -> Vec<Receipt> {
 }
 
 pub fn read_texts(node: &Node) -> Vec<String> {
-    let records = node.get("/v1/deliveries?aliases=true").read_deliveries();
-    records.map(|record| String::from_utf8(record.decode_payload().unwrap()).unwrap()).collect()
+    read_messages(node.get("/v1/deliveries?aliases=true"))
 }
 
-pub fn list_queue_files(node: &Node) -> Vec<std::path::PathBuf> {
-    let entries = std::fs::read_dir(node.config.data_directory.join("outbox")).unwrap();
-    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "update"));
-    paths.sort();
-    paths
+pub fn read_messages(request: RequestBuilder) -> Vec<String> {
+    request.read_deliveries().map(|record| String::from_utf8(record.decode_payload().unwrap()).unwrap()).collect()
+}
+
+pub fn create_delete_request(node: &Node, id: &str) -> RequestBuilder {
+    node.request(Method::DELETE, &format!("/v1/outbox/{id}"))
+}
+
+pub fn queue_update(node: &Node, text: &str) -> String {
+    create_request(node, text, "").expect_json::<Receipt>(202).outbox_id
+}
+
+pub fn publish_text(node: &Node, text: &str) -> Receipt {
+    create_request(node, text, "timeout_ms=50000").expect_json(201)
+}
+
+/// Returns the error code of a failed update, and `None` for a saved one.
+pub fn wait_for_outcome(node: &Node, id: &str) -> Option<String> {
+    wait_until("a final state", || {
+        let Receipt { state, provisional, .. } = get_entry(node, id).receipt;
+        matches!(state, MessageState::Saved | MessageState::Failed) && !provisional
+    });
+    get_entry(node, id).receipt.error.map(|error| error.code)
+}
+
+/// Starts all nodes, and returns what node 1 has delivered before one more update of node 0, without padding.
+pub fn read_sent_texts(network: &mut Network) -> Vec<String> {
+    network.start_stopped_nodes();
+    network.nodes[1].wait_for_delivery(&network.nodes[0].publish("last"));
+    let mut texts = read_texts(&network.nodes[1]);
+    assert_eq!(texts.pop().unwrap(), "last");
+    texts.iter().map(|text| text.trim().to_owned()).collect()
 }
 
 #[test]
@@ -64,7 +86,7 @@ fn queued_updates_survive_a_restart_and_are_signed_in_order() {
     assert_eq!(get_entry(node, &first.id).payload.unwrap(), "Y2xvc2Vk");
     let restart_time = Timestamp::now();
 
-    // More than one batch, so that a publish could overtake the later ones.
+    // A direct publish must not overtake the later ones.
     let mut expected = vec!["closed".to_owned(), "open again".to_owned()];
     expected.extend((0..150).map(|index| index.to_string()));
     expected[2..].iter().for_each(|text| drop(create_request(node, text, "").expect_status(202)));
@@ -82,24 +104,6 @@ fn queued_updates_survive_a_restart_and_are_signed_in_order() {
     assert_eq!(node.get(&format!("/v1/messages/{}", second.id)).expect_json::<Delivery>(200).links, [saved.id]);
 }
 
-#[test]
-fn crash_before_the_removal_of_a_signed_update_sends_it_once() {
-    let mut network = start_recovering_node();
-    let queued: Receipt = create_request(&network.nodes[0], "closed", "").expect_json(202);
-    let path = list_queue_files(&network.nodes[0]).remove(0);
-    let content = std::fs::read(&path).unwrap();
-    network.start_stopped_nodes();
-    network.nodes[0].wait_for_delivery(&queued.id);
-    network.nodes.iter_mut().for_each(Node::stop);
-    std::fs::write(path, content).unwrap();
-    network.nodes[0].start();
-    network.nodes[0]
-        .request(Method::DELETE, &format!("/v1/outbox/{}", queued.id))
-        .expect_problem(409, "already_signed");
-    network.start_stopped_nodes();
-    network.nodes[0].publish("later");
-    assert_eq!(read_texts(&network.nodes[0]), ["closed", "later"]);
-}
 
 #[test]
 fn update_that_cannot_be_sent_says_so_and_blocks_no_other() {
@@ -138,42 +142,7 @@ fn update_that_cannot_be_sent_says_so_and_blocks_no_other() {
     assert_eq!(read_texts(node), ["intact", "broken"]);
 }
 
-#[test]
-fn queued_update_survives_one_damaged_sector_and_reports_more() {
-    let mut network = start_recovering_node();
-    let node = &mut network.nodes[0];
-    let [lost, kept] = ["lost", "kept"].map(|text| create_request(node, text, "").expect_json::<Receipt>(202).id);
-    node.stop();
-    for (path, damaged_size) in list_queue_files(node).iter().zip([8192, 4096]) {
-        let mut content = std::fs::read(path).unwrap();
-        content[..damaged_size].fill(0);
-        std::fs::write(path, content).unwrap();
-    }
-    network.start_stopped_nodes();
-    network.nodes[0].wait_for_delivery(&kept);
-    assert_eq!(list_receipts(&network.nodes[0])[0].error.as_ref().unwrap().code, "damaged");
-    assert_eq!(get_entry(&network.nodes[0], &lost).receipt.state, MessageState::Failed);
-}
 
-#[test]
-fn start_repairs_the_damaged_copy_of_a_queued_update() {
-    for offset in [0, 4096] {
-        let mut network = start_recovering_node();
-        let node = &mut network.nodes[0];
-        let Receipt { id, .. } = create_request(node, "closed", "").expect_json(202);
-        node.stop();
-        let path = list_queue_files(node).remove(0);
-        let mut content = std::fs::read(&path).unwrap();
-        content[offset..offset + 4096].fill(0);
-        std::fs::write(path, content).unwrap();
-        assert!(nuhaven_node::verify_outbox(&node.config.data_directory).unwrap()[0].is_repairable);
-        node.start();
-        assert_eq!(get_entry(node, &id).receipt.state, MessageState::Queued);
-        assert_eq!(nuhaven_node::verify_outbox(&node.config.data_directory).unwrap(), []);
-        network.start_stopped_nodes();
-        network.nodes[0].wait_for_delivery(&id);
-    }
-}
 
 #[test]
 fn pending_update_is_listed_read_and_cited() {
@@ -198,37 +167,39 @@ fn pending_update_is_listed_read_and_cited() {
 }
 
 #[test]
-fn update_that_is_signed_again_is_followed_by_its_earlier_id() {
-    let mut network = Network::create(2, |_| {});
-    // A stolen key has taken the slot of this message.
-    let message = Incarnation::new(&network, 0, 1).sign_text("closed");
-    append_records(&network.nodes[0], [Record::Displaced(&message)]);
-    let old_id = get_id(&message);
-    network.nodes.iter_mut().for_each(Node::start);
-    wait_until("state saved", || get_entry(&network.nodes[0], &old_id).receipt.state == MessageState::Saved);
+fn pending_update_keeps_its_id_across_a_roster_change() {
+    let mut network = Network::start(2, |_| {});
+    network.nodes[1].stop();
+    let pending: Receipt = create_request(&network.nodes[0], "closed", "timeout_ms=0").expect_json(202);
+    let roster = network.create_second_roster(|draft| draft.members[1].quota.messages_per_second -= 1);
+    network.nodes[0].request(Method::PUT, "/v1/roster").body(roster).expect_status(200);
+    network.start_stopped_nodes();
+    assert_eq!(wait_for_outcome(&network.nodes[0], &pending.id), None);
     network.nodes[0].stop();
     network.start_stopped_nodes();
 
     let node = &network.nodes[0];
-    let new_id = node.get(&format!("/v1/messages/{old_id}")).expect_json::<Delivery>(200).id;
-    assert_ne!(new_id, old_id);
-    let reply: Receipt = create_request(node, "reply", &format!("link={old_id}")).expect_json(201);
-    assert_eq!(get_entry(node, &reply.id).links, [new_id]);
+    assert_eq!(get_entry(node, &pending.outbox_id).receipt, Receipt { state: MessageState::Saved, ..pending.clone() });
+    let reply: Receipt = create_request(node, "reply", &format!("link={}", pending.id)).expect_json(201);
+    for node in &network.nodes {
+        node.wait_for_delivery(&reply.id);
+        let records = node.get("/v1/deliveries?aliases=true").read_deliveries();
+        let expected = [(pending.id.clone(), vec![]), (reply.id.clone(), vec![pending.id.clone()])];
+        assert_eq!(Vec::from_iter(records.map(|record| (record.id, record.links))), expected);
+    }
 }
 
 #[test]
 fn updates_of_a_revoked_member_are_failed() {
     let mut network = Network::start(6, |_| {});
+    let roster = network.create_second_roster(|draft| draft.members[0].is_revoked = true);
     network.nodes[1..].iter_mut().for_each(Node::stop);
     let node = &mut network.nodes[0];
     create_request(node, "pending", "timeout_ms=0").expect_status(202);
     node.stop();
     node.start();
     create_request(node, "queued", "").expect_status(202);
-    let roster = read_roster(&node.config.roster_file).unwrap();
-    let roster =
-        roster.create_successor(network.spec.derive_authority_seed(), |draft| draft.members[0].is_revoked = true);
-    node.request(Method::PUT, "/v1/roster").body(roster.unwrap().encode()).expect_status(200);
+    node.request(Method::PUT, "/v1/roster").body(roster).expect_status(200);
     create_request(node, "refused", "").expect_problem(403, "revoked");
     let states: Vec<_> =
         list_receipts(node).into_iter().map(|receipt| (receipt.state, receipt.error.unwrap().code)).collect();
@@ -275,12 +246,10 @@ fn failed_queued_update_is_removed_after_a_retry_whose_client_disconnects() {
         assert!(create_request(node, "reply", "").timeout(Duration::from_secs(1)).send().unwrap_err().is_timeout());
         node.get("/v1/status").expect_json::<Status>(200).buffers.outbox_messages > 0
     });
-    // Until the signed message is durable, the file is the only record of the update.
-    assert_eq!(list_queue_files(node).len(), 2);
     // Lets the server detect the disconnection before the outcome arrives.
     std::thread::sleep(Duration::from_millis(300));
     drop(sync_guard);
     wait_until("state saved", || get_entry(node, &receipt.outbox_id).receipt.state == MessageState::Saved);
     wait_for_failed_count(node, 1);
-    assert_eq!((list_queue_files(node).len(), list_receipts(node).len()), (1, 1));
+    assert_eq!(list_receipts(node).len(), 1);
 }

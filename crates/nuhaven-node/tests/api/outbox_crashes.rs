@@ -1,20 +1,19 @@
-//! Injects a fault at each write, sync, rename and removal while updates are queued, signed, signed again, saved, failed
-//! and deleted. The node then restarts, and is finally restored to the moment of the fault.
+//! Injects a fault at each file operation of the log while updates are queued, signed, carried, saved, failed and deleted.
+//! The node then restarts, and is finally restored to the moment of the fault.
 //!
 //! The index of the operation seeds the loss of unsynced writes. The number of votes in one sync depends on timing, so an
 //! index in the log does not always name the same write.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::{io, sync::Arc, thread, time::Duration};
+use std::thread;
 
-use nuhaven_client::types::{MessageState, Receipt, Status};
-use nuhaven_node::{Hooks, OperationHook, files::read_roster};
+use nuhaven_client::types::{MessageState, Receipt};
+use nuhaven_store::MemoryFileSystem;
 use reqwest::{Method, blocking::RequestBuilder};
 
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, wait_until};
-use crate::outbox::{create_request, get_entry, list_receipts};
-use crate::outbox_states::{Backup, create_delete_request, read_messages};
+use crate::outbox::{create_delete_request, create_request, get_entry, list_receipts, read_messages};
 
 const THREAD_COUNT: usize = 4;
 /// Above the size that the log writes to its journal.
@@ -22,10 +21,6 @@ const LARGE_PAYLOAD_SIZE: usize = 40_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
-    /// One operation in the outbox directory fails, and later ones would succeed.
-    OutboxError,
-    /// From an operation in the outbox directory on, no write reaches the disk. The log loses unsynced writes.
-    OutboxCrash,
     /// The log keeps its unsynced writes, as after SIGKILL.
     LogError,
     LogCrash,
@@ -36,9 +31,8 @@ struct Run {
     network: Network,
     fault: Fault,
     operation_index: u64,
-    outbox_hook: Option<OperationHook>,
     /// The data directory directly after the fault.
-    backup: Option<Backup>,
+    backup: Option<MemoryFileSystem>,
     /// The last reported state of every id of the updates for which no deletion was requested.
     reported: BTreeMap<String, MessageState>,
 }
@@ -46,22 +40,8 @@ struct Run {
 impl Run {
     fn new(fault: Fault, operation_index: u64) -> Self {
         let network = Network::create(2, |_| {});
-        let (log, operation_count) = (network.nodes[0].file_system.clone(), AtomicU64::new(0));
-        let mut outbox_hook: Option<OperationHook> = None;
-        if matches!(fault, Fault::LogError | Fault::LogCrash) {
-            log.set_operation_limit(Some(operation_index));
-        } else {
-            outbox_hook = Some(Arc::new(move || {
-                let index = operation_count.fetch_add(1, SeqCst);
-                if fault == Fault::OutboxCrash && index >= operation_index {
-                    log.set_operation_limit(Some(0));
-                } else if index != operation_index {
-                    return Ok(());
-                }
-                Err(io::Error::other("simulated disk failure"))
-            }));
-        }
-        Self { network, fault, operation_index, outbox_hook, backup: None, reported: BTreeMap::new() }
+        network.nodes[0].file_system.set_operation_limit(Some(operation_index));
+        Self { network, fault, operation_index, backup: None, reported: BTreeMap::new() }
     }
 
     fn sender(&self) -> &Node {
@@ -69,12 +49,10 @@ impl Run {
     }
 
     fn restart_sender(&mut self) {
-        let (node, outbox_hook) = (&mut self.network.nodes[0], self.outbox_hook.clone());
+        let node = &mut self.network.nodes[0];
         node.stop();
-        node.start_with_hooks(|| Hooks { outbox_hook, ..Hooks::default() });
-        let is_answering = || node.get("/livez").timeout(Duration::from_millis(200)).send().is_ok();
-        wait_until("the end of the start", || !node.is_running() || is_answering());
-        if !node.is_running() {
+        node.start();
+        if !node.wait_for_start() {
             let error = node.try_stop().unwrap_err();
             assert!(format!("{error:#}").contains("simulated disk failure"), "{error:#}");
             self.recover_from_fault();
@@ -84,20 +62,19 @@ impl Run {
     fn recover_from_fault(&mut self) {
         let node = &mut self.network.nodes[0];
         node.stop();
-        if matches!(self.fault, Fault::OutboxCrash | Fault::LogCrash) {
+        if self.fault == Fault::LogCrash {
             node.file_system.lose_power(self.operation_index);
         }
         node.file_system.set_operation_limit(None);
-        let backup = Backup::new(&node.file_system, &node.config.data_directory);
+        let backup = node.file_system.take_snapshot();
         assert!(self.backup.replace(backup).is_none(), "storage has failed without a fault");
-        self.outbox_hook = None;
         self.restart_sender();
         self.check_reported_states();
     }
 
     /// Restarts the sender if its storage has failed.
     fn poll_sender(&mut self) {
-        let has_failed = self.sender().get("/v1/status").expect_json::<Status>(200).storage.error.is_some();
+        let has_failed = self.sender().has_storage_failed();
         list_receipts(self.sender()).into_iter().for_each(|receipt| self.record_receipt(receipt));
         if has_failed {
             create_request(self.sender(), "refused", "").expect_problem(503, "storage_failed");
@@ -189,13 +166,11 @@ impl Run {
         self.wait_until_saved(&open);
         assert_eq!(get_entry(self.sender(), &failed).receipt.error.unwrap().code, "unknown_link");
 
-        // The roster change makes the sender sign its pending update again.
+        // The roster change makes the sender carry its pending update.
         self.network.nodes[1].stop();
         let map = self.publish_update("map", "", &format!("{:LARGE_PAYLOAD_SIZE$}", "map"));
-        let roster = read_roster(&self.sender().config.roster_file).unwrap();
-        let seed = self.network.spec.derive_authority_seed();
-        let roster = roster.create_successor(seed, |draft| draft.members[1].quota.messages_per_second -= 1).unwrap();
-        self.send_request(|node| node.request(Method::PUT, "/v1/roster").body(roster.encode()));
+        let roster = self.network.create_second_roster(|draft| draft.members[1].quota.messages_per_second -= 1);
+        self.send_request(|node| node.request(Method::PUT, "/v1/roster").body(roster.clone()));
         self.network.nodes[1].start();
         self.wait_until_saved(&map);
         self.delete_update(&failed);
@@ -203,16 +178,14 @@ impl Run {
 
         let has_reached_fault = self.backup.is_some();
         if !has_reached_fault {
-            assert_ne!(get_entry(self.sender(), &map).receipt.id, map, "the update is not signed again");
+            assert_eq!(get_entry(self.sender(), &map).receipt.id, map, "the update has another id");
             self.recover_from_fault();
         }
         self.check_deliveries(&["closed", "open", "map", "after the restart"]);
         assert_eq!(list_receipts(self.sender()), []);
 
         self.network.nodes[0].stop();
-        self.backup.take().unwrap().restore_files(self.sender());
-        // The backup lacks the message ids that were replaced after it.
-        self.reported.retain(|id, _| [&closed, &open].contains(&id));
+        self.network.nodes[0].file_system.restore_snapshot(&self.backup.take().unwrap());
         self.check_deliveries(&["closed", "open", "map", "after the restart", "after the restore"]);
         for receipt in list_receipts(self.sender()) {
             assert!([&deleted, &failed].contains(&&receipt.id) && receipt.state == MessageState::Failed, "{receipt:?}");
@@ -234,15 +207,7 @@ fn check_each_operation(fault: Fault) {
     assert!(run_count > 40, "only {run_count} runs were needed");
 }
 
-#[test]
-fn error_at_each_outbox_operation() {
-    check_each_operation(Fault::OutboxError);
-}
 
-#[test]
-fn crash_at_each_outbox_operation() {
-    check_each_operation(Fault::OutboxCrash);
-}
 
 #[test]
 fn error_at_each_log_operation() {

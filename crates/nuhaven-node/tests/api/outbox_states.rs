@@ -1,72 +1,15 @@
 //! The state of an update after a reused key, a storage failure, a disk loss or a restore.
 
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
-use std::{ffi::OsString, fs};
-
 use nuhaven_client::types::{MessageState, Receipt};
-use nuhaven_node::files::read_roster;
 use nuhaven_proto::{storage::Record, types::Votes};
-use nuhaven_store::MemoryFileSystem;
-use reqwest::{Method, blocking::RequestBuilder};
+use reqwest::Method;
 
 use crate::history::{Incarnation, append_records, get_id, write_deliveries};
-use crate::network::{Network, Node, RequestExt, wait_until};
-use crate::outbox::{create_request, get_entry, list_queue_files, list_receipts, read_texts, start_recovering_node};
-
-/// A copy of a stopped node's log and outbox files.
-pub struct Backup(MemoryFileSystem, Vec<(OsString, Vec<u8>)>);
-
-impl Backup {
-    pub fn new(file_system: &MemoryFileSystem, data_directory: &Path) -> Self {
-        let entries = fs::read_dir(data_directory.join("outbox")).into_iter().flatten().map(Result::unwrap);
-        let files = entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap()));
-        Self(file_system.take_snapshot(), files.collect())
-    }
-
-    pub fn restore_files(&self, node: &Node) {
-        let directory = node.config.data_directory.join("outbox");
-        node.file_system.restore_snapshot(&self.0);
-        if directory.exists() {
-            fs::remove_dir_all(&directory).unwrap();
-        }
-        fs::create_dir_all(&directory).unwrap();
-        self.1.iter().for_each(|(name, content)| fs::write(directory.join(name), content).unwrap());
-    }
-}
-
-/// Stops `node`, which has one queued file. The result reverts it like a file system snapshot, which keeps the inode.
-fn take_volume_snapshot(node: &mut Node) -> impl FnOnce(&mut Node) + use<> {
-    node.stop();
-    let (log, path) = (node.file_system.take_snapshot(), list_queue_files(node).remove(0));
-    let link_path = node.config.data_directory.with_file_name("snapshot");
-    fs::hard_link(&path, &link_path).unwrap();
-    move |node| {
-        node.stop();
-        node.file_system.restore_snapshot(&log);
-        fs::rename(link_path, path).unwrap();
-    }
-}
-
-pub fn read_messages(request: RequestBuilder) -> Vec<String> {
-    request.read_deliveries().map(|record| String::from_utf8(record.decode_payload().unwrap()).unwrap()).collect()
-}
-
-pub fn create_delete_request(node: &Node, id: &str) -> RequestBuilder {
-    node.request(Method::DELETE, &format!("/v1/outbox/{id}"))
-}
-
-pub fn queue_update(node: &Node, text: &str) -> String {
-    create_request(node, text, "").expect_json::<Receipt>(202).outbox_id
-}
-
-/// Returns the error code of a failed update, and `None` for a saved one.
-pub fn wait_for_outcome(node: &Node, id: &str) -> Option<String> {
-    wait_until("a final state", || {
-        matches!(get_entry(node, id).receipt.state, MessageState::Saved | MessageState::Failed)
-    });
-    get_entry(node, id).receipt.error.map(|error| error.code)
-}
+use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, wait_until};
+use crate::outbox::{
+    create_delete_request, create_request, get_entry, list_receipts, publish_text, queue_update, read_sent_texts,
+    read_texts, start_recovering_node, wait_for_outcome,
+};
 
 /// Node 0 saves `text`, loses its disk, and is recovering.
 fn save_and_lose_update(text: &str) -> Network {
@@ -110,87 +53,20 @@ fn update_that_is_not_on_disk_is_not_reported_as_pending() {
     assert_eq!(list_receipts(node), [durable]);
 }
 
-#[test]
-fn queued_update_that_was_once_unreadable_stays_failed_and_keeps_its_payload() {
-    let mut network = start_recovering_node();
-    let id = queue_update(&network.nodes[0], "closed");
-    network.nodes[0].stop();
-    let path = network.nodes[0].config.data_directory.with_file_name("link");
-    fs::hard_link(&list_queue_files(&network.nodes[0])[0], &path).unwrap();
-    let content = fs::read(&path).unwrap();
-    fs::write(&path, "unreadable").unwrap();
-    network.start_stopped_nodes();
-    network.nodes[0].publish("open again");
-    network.nodes[0].stop();
-    fs::write(&path, content).unwrap();
-    network.start_stopped_nodes();
-    let node = &network.nodes[0];
-    assert_eq!(wait_for_outcome(node, &id).as_deref(), Some("damaged"));
-    assert_eq!(get_entry(node, &id).payload.unwrap(), "Y2xvc2Vk");
-    assert_eq!(read_texts(node), ["open again"]);
-}
 
-/// Makes every read of the first queued file of `node` fail with `ELOOP`. The result restores the file.
-pub fn fail_queue_reads(node: &Node) -> impl FnOnce() + use<> {
-    fail_file_reads(node, list_queue_files(node).remove(0))
-}
 
-pub fn fail_file_reads(node: &Node, path: PathBuf) -> impl FnOnce() + use<> {
-    let [original, symlink] = ["original", "symlink"].map(|name| node.config.data_directory.with_file_name(name));
-    fs::hard_link(&path, &original).unwrap();
-    std::os::unix::fs::symlink(&path, &symlink).unwrap();
-    fs::rename(symlink, &path).unwrap();
-    || fs::rename(original, path).unwrap()
-}
+
+
+
 
 #[test]
-fn queued_updates_wait_in_order_for_the_end_of_a_read_error() {
-    let mut network = start_recovering_node();
-    let ids = ["closed", "open"].map(|text| queue_update(&network.nodes[0], text));
-    let restore_file = fail_queue_reads(&network.nodes[0]);
-    network.start_stopped_nodes();
-    let node = &network.nodes[0];
-    assert_eq!(Vec::from_iter(list_receipts(node).iter().map(|receipt| receipt.state)), [MessageState::Queued; 2]);
-    node.post("/v1/messages").body("overtakes").expect_problem(503, "damaged");
-    restore_file();
-    assert_eq!(ids.map(|id| wait_for_outcome(node, &id)), [None, None]);
-    assert_eq!(read_texts(node), ["closed", "open"]);
-}
-
-#[test]
-fn queued_update_that_stays_unreadable_can_be_deleted() {
-    let mut network = start_recovering_node();
-    let [unreadable, next] = ["closed", "open"].map(|text| queue_update(&network.nodes[0], text));
-    let _ = fail_queue_reads(&network.nodes[0]);
-    network.start_stopped_nodes();
-    create_delete_request(&network.nodes[0], &unreadable).expect_status(202);
-    assert_eq!(wait_for_outcome(&network.nodes[0], &next), None);
-}
-
-#[test]
-fn read_error_at_the_start_does_not_fail_a_queued_update() {
-    let mut network = start_recovering_node();
-    let node = &mut network.nodes[0];
-    let id = queue_update(node, "closed");
-    node.stop();
-    let restore_file = fail_queue_reads(node);
-    node.start();
-    wait_until("the end of the start", || !node.is_running());
-    assert!(format!("{:#}", node.try_stop().unwrap_err()).contains("cannot read outbox/0000000000-"));
-    restore_file();
-    network.start_stopped_nodes();
-    assert_eq!(wait_for_outcome(&network.nodes[0], &id), None);
-}
-
-#[test]
-fn failed_write_in_the_outbox_is_a_storage_failure() {
+fn failed_write_of_a_queued_update_is_a_storage_failure() {
     let mut network = start_recovering_node();
     let node = &mut network.nodes[0];
     let id = queue_update(node, "first");
-    let temporary_path = node.config.data_directory.join("outbox/unfinished");
-    fs::create_dir(&temporary_path).unwrap();
+    node.file_system.set_operation_limit(Some(0));
     create_request(node, "second", "").expect_problem(500, "outcome_unknown");
-    fs::remove_dir(&temporary_path).unwrap();
+    node.file_system.set_operation_limit(None);
     create_request(node, "refused", "").expect_problem(503, "storage_failed");
     create_delete_request(node, &id).expect_problem(503, "storage_failed");
     node.get("/readyz").expect_problem(503, "storage_failed");
@@ -229,60 +105,66 @@ fn ready_node_does_not_deny_a_message_that_a_member_has_committed() {
     node.wait_for_status(&path, 503);
 }
 
-#[test]
-fn deleted_update_is_not_sent_from_a_copied_backup() {
+
+/// Deletes an update after a backup and before `later_texts`, and restores the backup.
+fn check_deleted_update_stays_unsent(later_texts: &[&str]) {
     let mut network = start_recovering_node();
     let node = &mut network.nodes[0];
     let id = node.post("/v1/messages?queue=true").body("closed").expect_json::<Receipt>(202).id;
-    let backup = Backup::new(&node.file_system, &node.config.data_directory);
+    let backup = node.file_system.take_snapshot();
     create_delete_request(node, &id).expect_status(204);
-    network.start_stopped_nodes();
-    network.nodes[0].stop();
-    backup.restore_files(&network.nodes[0]);
-    network.start_stopped_nodes();
-    assert_eq!(wait_for_outcome(&network.nodes[0], &id).as_deref(), Some("outcome_unknown"));
-    create_delete_request(&network.nodes[0], &id).expect_status(202);
-}
-
-/// Returns the outcome of an update that is deleted after a snapshot and before `later_texts`, once the snapshot is restored.
-/// With `has_baseline`, release 0.3.0 has started on that snapshot, and has stopped when its log had the later messages.
-fn restore_deleted_update(later_texts: &[&str], has_baseline: bool) -> Option<String> {
-    let mut network = start_recovering_node();
-    let id = queue_update(&network.nodes[0], "closed");
-    let restore_snapshot = take_volume_snapshot(&mut network.nodes[0]);
-    network.nodes[0].start();
-    assert!(create_delete_request(&network.nodes[0], &id).send().unwrap().status().is_success());
     network.start_stopped_nodes();
     later_texts.iter().for_each(|&text| network.nodes[1].wait_for_delivery(&network.nodes[0].publish(text)));
     network.nodes.iter_mut().for_each(Node::stop);
 
+    network.nodes[0].file_system.restore_snapshot(&backup);
+    assert_eq!(read_sent_texts(&mut network), later_texts);
+    assert_eq!(wait_for_outcome(&network.nodes[0], &id).as_deref(), Some("outcome_unknown"));
+    create_delete_request(&network.nodes[0], &id).expect_status(202);
+}
+
+#[test]
+fn overtaken_update_is_not_sent_from_a_backup() {
+    check_deleted_update_stays_unsent(&["open again"]);
+}
+
+
+
+#[test]
+fn deleted_update_is_not_sent_from_a_backup_if_nothing_was_published_since() {
+    check_deleted_update_stays_unsent(&[]);
+}
+
+#[test]
+fn queued_update_of_a_backup_reads_saved_if_it_was_sent_since() {
+    let mut network = start_recovering_node();
+    let id = network.nodes[0].post("/v1/messages?queue=true").body("closed").expect_json::<Receipt>(202).id;
+    let backup = network.nodes[0].file_system.take_snapshot();
+    assert_eq!(read_sent_texts(&mut network), ["closed"]);
+    let saved = get_entry(&network.nodes[0], &id).receipt;
+    network.nodes[0].stop();
+    network.nodes[0].file_system.restore_snapshot(&backup);
+    assert_eq!(read_sent_texts(&mut network), ["closed", "last"]);
+    assert_eq!(get_entry(&network.nodes[0], &id).receipt, saved);
+    create_delete_request(&network.nodes[0], &id).expect_problem(409, "already_signed");
+}
+
+#[test]
+fn node_without_its_disk_never_denies_a_saved_update() {
+    let mut network = Network::start(4, |_| {});
+    let saved = publish_text(&network.nodes[0], "closed");
     let node = &mut network.nodes[0];
-    let recovered_log = node.file_system.take_snapshot();
-    restore_snapshot(node);
-    if has_baseline {
-        node.file_system.restore_snapshot(&recovered_log);
-        let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.3.0/baseline");
-        fs::copy(fixture, node.config.data_directory.join("outbox/baseline")).unwrap();
-    }
-    network.start_stopped_nodes();
-    wait_for_outcome(&network.nodes[0], &id)
-}
-
-#[test]
-fn overtaken_update_is_not_sent_from_a_volume_snapshot() {
-    assert_eq!(restore_deleted_update(&["open again"], false).as_deref(), Some("outcome_unknown"));
-}
-
-#[test]
-fn baseline_of_release_0_3_0_fails_a_queued_update_only_if_the_log_has_a_later_message() {
-    assert_eq!(restore_deleted_update(&["open again"], true).as_deref(), Some("outcome_unknown"));
-    assert_eq!(restore_deleted_update(&[], true), None);
-}
-
-#[test]
-#[should_panic(expected = "known issue U4")]
-fn known_issue_u4_volume_snapshot_revives_a_deleted_update_if_nothing_was_published_since() {
-    assert!(restore_deleted_update(&[], false).is_some(), "known issue U4: the deleted update is saved");
+    node.stop();
+    node.file_system.remove_all_files();
+    node.start();
+    wait_until("state saved", || {
+        let status = node.get(&format!("/v1/outbox/{}", saved.outbox_id)).send().unwrap().status().as_u16();
+        assert!(matches!(status, 200 | 503), "status {status}");
+        status == 200
+    });
+    assert_eq!(wait_for_outcome(node, &saved.outbox_id), None);
+    assert_eq!(publish_text(node, "closed"), saved);
+    node.get(&format!("/v1/outbox/{UNKNOWN_ID}")).expect_problem(404, "unknown_message");
 }
 
 #[test]
@@ -332,39 +214,25 @@ fn publish_reports_a_revocation_during_its_wait_and_in_a_retry() {
     let request = create_request(node, "closed", "timeout_ms=3600000");
     let publisher = std::thread::spawn(|| request.expect_json::<Receipt>(202));
     wait_until("state pending", || !list_receipts(node).is_empty());
-    let roster = read_roster(&node.config.roster_file).unwrap();
-    let roster =
-        roster.create_successor(network.spec.derive_authority_seed(), |draft| draft.members[0].is_revoked = true);
-    node.request(Method::PUT, "/v1/roster").body(roster.unwrap().encode()).expect_status(200);
+    let roster = network.create_second_roster(|draft| draft.members[0].is_revoked = true);
+    node.request(Method::PUT, "/v1/roster").body(roster).expect_status(200);
     let retry: Receipt = create_request(node, "closed", "timeout_ms=0").expect_json(202);
     assert_eq!(retry.state, MessageState::Failed);
     assert_eq!(publisher.join().unwrap(), retry);
 }
 
-#[test]
-fn only_the_owner_can_read_queued_updates() {
-    let mut network = start_recovering_node();
-    let node = &mut network.nodes[0];
-    queue_update(node, "patient list");
-    let (directory, file) = (node.config.data_directory.join("outbox"), list_queue_files(node).remove(0));
-    let get_mode = |path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
-    assert_eq!((get_mode(&directory), get_mode(&file)), (0o700, 0o600));
-    node.stop();
-    fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
-    node.start();
-    node.wait_for_status("/livez", 200);
-    assert_eq!(get_mode(&directory), 0o700);
-}
 
 #[test]
-#[should_panic(expected = "known issue U14")]
-fn known_issue_u14_updates_that_differ_only_in_links_share_an_outbox_id() {
-    let network = save_and_lose_update("acknowledged");
+fn updates_that_differ_only_in_links_have_different_outbox_ids() {
+    let mut network = save_and_lose_update("acknowledged");
     let node = &network.nodes[0];
     let saved_id = queue_update(node, "acknowledged");
     create_delete_request(node, &saved_id).expect_status(202);
-    let other: Receipt = create_request(node, "acknowledged", &format!("link={}", "1".repeat(64))).expect_json(202);
-    assert_ne!(other.outbox_id, saved_id, "known issue U14");
+    let other: Receipt = create_request(node, "acknowledged", &format!("link={UNKNOWN_ID}")).expect_json(202);
+    assert_ne!(other.outbox_id, saved_id);
+    network.start_stopped_nodes();
+    assert_eq!(wait_for_outcome(&network.nodes[0], &other.outbox_id).as_deref(), Some("key_reused"));
+    assert_eq!(wait_for_outcome(&network.nodes[0], &saved_id), None);
 }
 
 #[test]
@@ -373,15 +241,12 @@ fn node_with_a_queued_update_starts_on_a_full_disk() {
     let node = &mut network.nodes[0];
     queue_update(node, "closed");
     node.stop();
-    let outbox_hook: nuhaven_node::OperationHook = std::sync::Arc::new(|| Err(std::io::ErrorKind::StorageFull.into()));
-    node.start_with_hooks(|| nuhaven_node::Hooks { outbox_hook: Some(outbox_hook), ..Default::default() });
-    let is_answering = || node.get("/livez").timeout(std::time::Duration::from_millis(200)).send().is_ok();
-    wait_until("the end of the start", || !node.is_running() || is_answering());
-    if node.is_running() {
-        node.get("/readyz").expect_problem(503, "storage_failed");
-        assert_eq!(list_receipts(node).len(), 1);
-    }
-    node.try_stop().unwrap();
+    node.file_system.set_capacity(Some(0));
+    node.start();
+    assert!(node.wait_for_start());
+    assert_eq!(list_receipts(node).len(), 1);
+    node.stop();
+    node.file_system.set_capacity(None);
     network.start_stopped_nodes();
     network.nodes[0].publish("open again");
     assert_eq!(read_texts(&network.nodes[0]), ["closed", "open again"]);

@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use nuhaven_client::types::{Checkpoint, MessageState, Receipt, StreamLine};
+use nuhaven_client::types::{MessageState, Receipt};
 use nuhaven_node::files::read_roster;
 use nuhaven_proto::message::Content;
-use nuhaven_proto::storage::Record;
-use nuhaven_proto::types::{KeyHash, Seq};
-use reqwest::Method;
+use nuhaven_proto::storage::{Origin, Record};
+use nuhaven_proto::types::{KeyHash, Votes};
 
 use crate::aliases::create_plain;
 use crate::history::{Incarnation, append_records, find_bytes, get_id, write_deliveries};
 use crate::network::{Network, RequestExt, wait_until};
-use crate::outbox::get_entry;
+use crate::outbox::{get_entry, read_messages};
 
 /// Node 0 has a pending update in `incarnation`, and the nodes from `first_holder` have delivered a newer one with a
 /// lower number. Returns whether the pending one is sent.
@@ -37,60 +36,10 @@ fn interrupted_restore_sends_no_overtaken_update() {
     assert!(!sends_overtaken_update(3, 0));
 }
 
-#[test]
-#[should_panic(expected = "known issue R18")]
-fn known_issue_r18_failover_repeats_an_update_whose_original_never_spreads() {
-    // One holder among ten is below `feedback_threshold`.
-    let mut network = Network::create(10, |_| {});
-    let [stranded, copy] = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
-    for (index, node) in network.nodes.iter().enumerate() {
-        let holder_log = [create_plain(&stranded), crate::aliases::create_copy(&copy, &stranded)];
-        write_deliveries(node, &if index == 2 { holder_log.to_vec() } else { vec![create_plain(&copy)] });
-    }
-    network.start_stopped_nodes();
-    let mut checkpoint = Checkpoint::default();
-    checkpoint.advance(2, stranded.header().slot().seq.0);
-    let ids = network.nodes[0].resume(&checkpoint, "").read_ids();
-    assert!(ids.is_empty(), "known issue R18");
-}
 
-/// Resumes twice under roster version 2. Each request has the roster version of an undelivered checkpoint entry, and a
-/// token index. Returns whether the stream reports a wait of over 10 s before its first record.
-fn list_waits(requests: [(u16, usize); 2]) -> [bool; 2] {
-    let network = Network::start(1, |_| {});
-    let node = &network.nodes[0];
-    let first = read_roster(&node.config.roster_file).unwrap();
-    let second = first.create_successor(network.spec.derive_authority_seed(), |_| {}).unwrap();
-    node.request(Method::PUT, "/v1/roster").body(second.encode()).expect_status(200);
-    node.publish("open");
-    requests.map(|(version, token_index)| {
-        let mut checkpoint = Checkpoint::default();
-        checkpoint.advance(0, Seq::new(version, 1, 0).0);
-        let request = node.request_without_token(Method::POST, "/v1/deliveries?follow=true").json(&checkpoint);
-        let lines = request.bearer_auth(node.read_token(token_index)).read_lines();
-        let lags = lines.map_while(|line| match line {
-            StreamLine::Heartbeat(heartbeat) => Some(heartbeat.lag_ms),
-            StreamLine::Delivery(_) => None,
-            line => panic!("expected a heartbeat or a delivery, found {line:?}"),
-        });
-        lags.max() > Some(10_000)
-    })
-}
 
-#[test]
-fn only_the_first_stream_waits_for_a_stranded_entry() {
-    assert_eq!(list_waits([(1, 0), (1, 0)]), [true, false]);
-}
 
-#[test]
-fn timeout_of_a_stream_ends_no_wait_of_another_token() {
-    assert_eq!(list_waits([(1, 2), (1, 0)]), [true, true]);
-}
 
-#[test]
-fn every_stream_waits_for_an_entry_of_the_current_roster_version() {
-    assert_eq!(list_waits([(2, 0), (2, 0)]), [true, true]);
-}
 
 /// Only node 0 holds its saved update, and a sector of that fails `failure_count` reads while a later update is pending.
 /// Returns whether node 1 gets the saved update before the later one.
@@ -121,7 +70,7 @@ fn spreads_stranded_update(failure_count: u32) -> bool {
 
 #[test]
 fn sender_waits_for_a_stranded_update_whose_sector_is_unreadable() {
-    assert!(spreads_stranded_update(0), "precondition: a readable update is signed again");
+    assert!(spreads_stranded_update(0), "precondition: a readable update is carried");
     assert!(spreads_stranded_update(u32::MAX), "the later update arrives without the saved one");
 }
 
@@ -148,7 +97,7 @@ fn spread_stranded_updates(second_key: &str, has_first_roster: bool) -> Vec<Stri
     let receipt: Receipt = node.post("/v1/messages?timeout_ms=50000").body("last").send().unwrap().json().unwrap();
     wait_until("the last update", || get_entry(node, &receipt.outbox_id).receipt.state == MessageState::Saved);
     network.nodes[1].wait_for_delivery(&get_entry(node, &receipt.outbox_id).receipt.id);
-    crate::outbox_states::read_messages(network.nodes[1].get("/v1/deliveries"))
+    read_messages(network.nodes[1].get("/v1/deliveries"))
 }
 
 #[test]
@@ -157,11 +106,58 @@ fn second_stranded_update_with_one_key_spreads() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U68")]
-fn known_issue_u68_first_stranded_update_with_one_key_is_omitted_if_its_signing_key_is_unknown() {
-    let expected = ["level 1", "level 2", "last"];
-    assert_eq!(spread_stranded_updates("other", false), expected, "precondition: both keys spread");
-    let texts = spread_stranded_updates("level", false);
-    assert!(texts.ends_with(&["level 2".into(), "last".into()]), "precondition: node 1 has {texts:?}");
-    assert_eq!(texts, expected, "known issue U68");
+fn stranded_updates_spread_if_the_log_lacks_their_roster_version() {
+    for second_key in ["other", "level"] {
+        assert_eq!(spread_stranded_updates(second_key, false), ["level 1", "level 2", "last"], "key {second_key}");
+    }
 }
+
+/// Starts a network that has delivered a newer message of node 0 than those in its log. Returns node 1's record count
+/// after one more update.
+fn count_records_after_newer_message(network: &mut Network) -> usize {
+    let newer = Incarnation::new(network, 0, 2).sign_text("open");
+    network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&newer)]));
+    network.start_stopped_nodes();
+    network.nodes[1].wait_for_delivery(&network.nodes[0].publish("last"));
+    network.nodes[1].get("/v1/deliveries").read_ids().len()
+}
+
+#[test]
+fn forged_message_of_which_only_a_vote_remains_is_not_taken_for_an_update() {
+    let mut network = Network::create(5, |_| {});
+    let forged = Incarnation::new(&network, 0, 1).sign_text("forged");
+    let reference = forged.header().reference();
+    let records = [
+        Record::Origin(reference, Origin::Peer),
+        Record::Message(&forged),
+        Record::Votes(reference, Votes::READY),
+        Record::Incarnation(Incarnation::new(&network, 0, 2).draft.slot.seq),
+        Record::Discard(reference),
+    ];
+    append_records(&network.nodes[0], records);
+    for peer in &network.nodes[1..4] {
+        append_records(peer, [Record::Message(&forged), Record::Votes(reference, Votes::ECHO)]);
+    }
+    assert_eq!(count_records_after_newer_message(&mut network), 2);
+}
+
+#[test]
+fn pending_update_of_a_backup_is_not_sent_after_newer_ones() {
+    let mut network = Network::create(4, |_| {});
+    let pending = Incarnation::new(&network, 0, 1).sign_text("closed");
+    append_records(&network.nodes[0], [Record::Incarnation(pending.header().slot().seq), Record::Message(&pending)]);
+    assert_eq!(count_records_after_newer_message(&mut network), 2);
+}
+
+#[test]
+fn reply_to_a_lost_update_blocks_no_later_one() {
+    let mut network = Network::create(4, |_| {});
+    let mut sender = Incarnation::new(&network, 0, 1);
+    let lost = sender.sign_text("closed");
+    let reply = sender.sign_reply("reply", &[&lost]);
+    append_records(&network.nodes[0], [Record::Incarnation(lost.header().slot().seq), Record::Message(&reply)]);
+    network.start_stopped_nodes();
+    let later_id = network.nodes[0].publish("later");
+    assert_eq!(network.nodes[0].get("/v1/deliveries").read_ids(), [later_id]);
+}
+

@@ -1,14 +1,12 @@
 //! An identical retry returns the same update, whatever has become of the messages that it cites.
 
-use nuhaven_client::types::{MessageState, Outbox, Receipt};
-use nuhaven_proto::message::Message;
-use nuhaven_proto::storage::{Origin, Record};
+use nuhaven_client::types::{MessageState, Receipt};
 use reqwest::Method;
 
 use crate::aliases::{create_copy, create_plain};
-use crate::history::{Incarnation, append_records, find_bytes, get_id, write_deliveries};
+use crate::history::{Incarnation, get_id, write_deliveries};
 use crate::network::{Network, Node, RequestExt, wait_until};
-use crate::outbox::{create_request, get_entry, read_texts};
+use crate::outbox::{create_request, get_entry, list_receipts, publish_text, read_texts, wait_for_outcome};
 
 fn create_network() -> Network {
     Network::create(2, |node| node.config.retention.max_size_mib = 1)
@@ -42,15 +40,18 @@ fn retry_that_cites_a_pruned_alias_returns_its_update() {
 }
 
 #[test]
-fn retry_returns_its_update_after_the_replacement_of_its_link_is_pruned() {
+fn retry_after_the_size_limit_has_pruned_its_message_returns_that_message() {
     let mut network = create_network();
-    let message = Incarnation::new(&network, 0, 1).sign_text("closed");
-    append_records(&network.nodes[0], [Record::Displaced(&message)]);
     network.start_stopped_nodes();
-    let (node, old_id) = (&network.nodes[0], get_id(&message));
-    let reply_id = publish_reply(node, &old_id);
-    prune_message(node, &old_id);
-    assert_retry_returns(node, &old_id, &reply_id);
+    let first = publish_text(&network.nodes[0], "closed");
+    prune_message(&network.nodes[0], &first.id);
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    assert_eq!(publish_text(node, "closed"), first);
+    create_request(node, "closed", "").body("open").expect_problem(422, "key_reused");
+    node.get(&format!("/v1/outbox/{}", first.outbox_id)).expect_problem(404, &first.id);
+    node.request(Method::DELETE, &format!("/v1/outbox/{}", first.outbox_id)).expect_problem(409, "already_signed");
 }
 
 /// The key of the reply expires 25 s after that of its link.
@@ -66,104 +67,61 @@ fn retry_returns_its_update_after_the_outbox_id_that_it_cites_has_expired() {
     assert_retry_returns(node, &link, &reply_id);
 }
 
-#[test]
-fn node_without_room_for_a_key_refuses_new_updates_and_answers_retries() {
+
+
+/// Node 0 has saved an update and a reply, which were pending during a roster change, and has lost its disk. Returns the
+/// stopped network, and the receipts from before the change.
+fn create_lost_thread() -> (Network, [Receipt; 2]) {
     let mut network = create_network();
     network.start_stopped_nodes();
+    network.nodes[1].stop();
     let node = &network.nodes[0];
-    let first_id = create_request(node, "closed", "timeout_ms=50000").expect_json::<Receipt>(201).id;
-    // 1 MiB has room for 1,872 keys.
-    let publish = |number: u32| create_request(node, &number.to_string(), "timeout_ms=0").send().unwrap();
-    let is_refused = |number| publish(number).text().unwrap().contains("keys_full");
-    assert!((0..5000).any(is_refused), "the node has accepted 5,000 updates");
-    assert_eq!(create_request(node, "closed", "").expect_json::<Receipt>(201).id, first_id);
-    node.wait_for_delivery(&network.nodes[1].publish("open"));
-    network.nodes[0].stop();
-    network.nodes[0].config.retention.max_size_mib = 2;
+    let closed: Receipt = create_request(node, "closed", "timeout_ms=0").expect_json(202);
+    let reply: Receipt = create_request(node, "detour", &format!("timeout_ms=0&link={}", closed.id)).expect_json(202);
+    let roster = network.create_second_roster(|draft| draft.members[1].quota.messages_per_second -= 1);
+    node.request(Method::PUT, "/v1/roster").body(roster).expect_status(200);
     network.start_stopped_nodes();
-    network.nodes[0].publish("reopened");
-}
-
-/// Returns an incarnation of node 0 whose keys have not expired when the node fetches its messages.
-fn create_recent_incarnation(network: &Network, number: u32) -> Incarnation {
-    let mut incarnation = Incarnation::new(network, 0, number);
-    incarnation.draft.timestamp_micros = jiff::Timestamp::now().as_microsecond() as u64;
-    incarnation
-}
-
-/// Node 0 has lost its disk. Node 1 holds its update and a reply, which were both signed again. Returns the stopped
-/// network, the first id of the update, and the delivered update and reply.
-fn create_thread_with_lost_ids() -> (Network, String, [Message; 2]) {
-    let network = create_network();
-    let first_id = get_id(&create_recent_incarnation(&network, 1).sign_text("closed"));
-    let mut incarnation = create_recent_incarnation(&network, 2);
-    let closed = incarnation.sign_text("closed");
-    let reply = incarnation.sign_reply("detour", &[&closed]);
-    write_deliveries(&network.nodes[1], &[create_plain(&closed), create_plain(&reply)]);
-    (network, first_id, [closed, reply])
+    network.nodes[1].wait_for_delivery(&reply.id);
+    network.nodes.iter_mut().for_each(Node::stop);
+    network.nodes[0].file_system.remove_all_files();
+    (network, [closed, reply])
 }
 
 #[test]
-fn retry_that_cites_an_id_which_was_lost_with_the_disk_is_neither_refused_nor_confirmed() {
-    let (mut network, first_id, [closed, reply]) = create_thread_with_lost_ids();
+fn retry_after_a_disk_loss_that_cites_an_id_from_before_a_roster_change_returns_its_update() {
+    let (mut network, [closed, reply]) = create_lost_thread();
     network.start_stopped_nodes();
-    let (node, query) = (&network.nodes[0], format!("link={first_id}"));
-    node.wait_for_delivery(&get_id(&reply));
-    create_request(node, "detour", &query).expect_problem(500, "unverifiable_retry");
+    let (node, query) = (&network.nodes[0], format!("link={}", closed.id));
+    assert_retry_returns(node, &closed.id, &reply.id);
     create_request(node, "detour", &query).body("other").expect_problem(422, "key_reused");
-    create_request(node, "detour", &format!("{query}&link={}", get_id(&closed))).expect_problem(422, "key_reused");
-    create_request(node, "detour", &format!("link={}", get_id(&reply))).expect_problem(422, "key_reused");
-    assert_eq!(publish_reply(node, &get_entry(node, &get_id(&closed)).receipt.outbox_id), get_id(&reply));
+    create_request(node, "detour", &format!("{query}&{query}")).expect_problem(422, "key_reused");
+    create_request(node, "detour", &format!("link={}", reply.id)).expect_problem(422, "key_reused");
+    assert_eq!(publish_reply(node, &closed.outbox_id), reply.id);
     assert_eq!(read_texts(node), ["closed", "detour"]);
-    prune_message(node, &get_id(&reply));
-    create_request(node, "detour", &query).expect_problem(500, "unverifiable_retry");
+    prune_message(node, &reply.id);
+    assert_retry_returns(node, &closed.id, &reply.id);
 }
 
 #[test]
-fn queued_retry_that_cites_an_id_which_was_lost_with_the_disk_fails_as_unverifiable() {
-    let (mut network, first_id, _) = create_thread_with_lost_ids();
+fn queued_retry_after_a_disk_loss_that_cites_an_id_from_before_a_roster_change_reads_saved() {
+    let (mut network, [closed, reply]) = create_lost_thread();
     network.nodes[0].start();
-    let queued: Receipt = create_request(&network.nodes[0], "detour", &format!("link={first_id}")).expect_json(202);
+    let queued: Receipt = create_request(&network.nodes[0], "detour", &format!("link={}", closed.id)).expect_json(202);
+    assert_eq!((queued.state, &queued.outbox_id), (MessageState::Queued, &reply.outbox_id));
     network.start_stopped_nodes();
     let node = &network.nodes[0];
-    node.publish("open");
-    let receipt = get_entry(node, &queued.outbox_id).receipt;
-    let error_code = receipt.error.map(|error| error.code);
-    assert_eq!((receipt.state, error_code.as_deref()), (MessageState::Failed, Some("unverifiable_retry")));
-    node.request(Method::DELETE, &format!("/v1/outbox/{}", queued.outbox_id)).expect_status(202);
-}
-
-#[test]
-fn successful_retry_replaces_a_queued_retry_that_failed_as_unverifiable() {
-    let (mut network, first_id, [closed, reply]) = create_thread_with_lost_ids();
-    network.nodes[0].start();
-    let queued: Receipt = create_request(&network.nodes[0], "detour", &format!("link={first_id}")).expect_json(202);
-    network.start_stopped_nodes();
-    let node = &network.nodes[0];
-    node.publish("open");
-    assert_eq!(get_entry(node, &queued.outbox_id).receipt.state, MessageState::Failed);
-    assert_eq!(publish_reply(node, &get_id(&closed)), get_id(&reply));
-    assert_eq!(get_entry(node, &queued.outbox_id).receipt.state, MessageState::Saved);
-    node.get(&format!("/v1/messages/{}", queued.outbox_id)).expect_status(200);
-    assert_eq!(node.get("/v1/outbox").expect_json::<Outbox>(200).count, 0);
+    assert_eq!(wait_for_outcome(node, &queued.outbox_id), None);
+    assert_eq!(get_entry(node, &queued.outbox_id).receipt.id, reply.id);
+    assert_eq!(list_receipts(node), []);
     create_request(node, "thanks", &format!("link={}", queued.outbox_id)).expect_status(201);
-}
-
-#[test]
-#[should_panic(expected = "known issue U38")]
-fn known_issue_u38_retry_that_cites_an_id_which_was_lost_with_the_disk_returns_no_update() {
-    let (mut network, first_id, [_, reply]) = create_thread_with_lost_ids();
-    network.start_stopped_nodes();
-    network.nodes[0].wait_for_delivery(&get_id(&reply));
-    let response = create_request(&network.nodes[0], "detour", &format!("link={first_id}")).send().unwrap();
-    assert_eq!(response.status(), 201, "known issue U38");
+    assert_eq!(read_texts(node), ["closed", "detour", "thanks"]);
 }
 
 #[test]
 fn retry_after_a_disk_loss_that_cites_a_pruned_alias_returns_its_update() {
     let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 8);
     let [first, alias] = [1, 2].map(|number| Incarnation::new(&network, 1, number).sign_text("closed"));
-    let reply = create_recent_incarnation(&network, 1).sign_reply("detour", &[&alias]);
+    let reply = Incarnation::new(&network, 0, 1).with_present_time().sign_reply("detour", &[&alias]);
     network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&first), create_copy(&alias, &first)]));
     // These put the reply in a later segment than the alias.
     let mut other_sender = Incarnation::new(&network, 1, 3);
@@ -180,23 +138,3 @@ fn retry_after_a_disk_loss_that_cites_a_pruned_alias_returns_its_update() {
     assert_eq!(publish_reply(node, &get_id(&alias)), get_id(&reply));
 }
 
-#[test]
-fn queued_retry_of_a_restored_reply_is_recorded_once() {
-    let mut network = create_network();
-    let mut incarnation = create_recent_incarnation(&network, 1);
-    let closed = incarnation.sign_text("closed");
-    let reply = incarnation.sign_reply("detour", &[&closed]);
-    let node = &mut network.nodes[0];
-    for message in [&closed, &reply] {
-        append_records(node, [Record::Origin(message.header().reference(), Origin::Peer), Record::Message(message)]);
-    }
-    node.start();
-    let queued: Receipt = create_request(node, "detour", &format!("link={}", get_id(&closed))).expect_json(202);
-    assert_eq!(queued.state, MessageState::Queued);
-    // The signer polls every 100 ms. A late poll only checks less.
-    let counts = [(); 2].map(|()| {
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        find_bytes(node, &reply.header().id().0).len()
-    });
-    assert_eq!(counts[0], counts[1]);
-}

@@ -1,21 +1,18 @@
-//! The idempotency keys that a node saves: their share of the size limit, and their expiry across a disk loss.
+//! The expiry of idempotency keys across a disk loss or a restore.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use nuhaven_client::types::{MessageState, Receipt, Status};
-use nuhaven_proto::message::{Content, Message};
+use nuhaven_client::types::{MessageState, Receipt};
+use nuhaven_proto::message::{Content, Message, OutboxId};
 use nuhaven_proto::storage::{Record, SavedKey, Storage, derive_content_key};
-use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
-use nuhaven_store::MemoryFileSystem;
+use nuhaven_proto::types::KeyHash;
 
 use crate::aliases::create_plain;
 use crate::history::{Incarnation, append_records, get_id, write_deliveries};
 use crate::network::{Network, Node, RequestExt, wait_until};
-use crate::outbox::{create_request, get_entry};
+use crate::outbox::{create_request, get_entry, list_receipts, queue_update, read_messages, wait_for_outcome};
 use crate::retries::prune_message;
 
-/// 1 MiB has room for 1,872 keys.
-const EXCESS_KEY_COUNT: u32 = 2000;
 /// Twice the default age limit.
 const EXPIRED_AGE: Duration = Duration::from_hours(60 * 24);
 
@@ -41,23 +38,18 @@ pub fn recover_messages(network: &mut Network, messages: &[Message]) {
 /// Returns a stopped network with empty disks, and the content and outbox id of the request "closed" at node 0.
 pub fn create_network_with_content() -> (Network, Content, String) {
     let mut network = create_network();
-    network.start_stopped_nodes();
+    let node = &mut network.nodes[0];
+    node.start();
     // The key hash and the outbox id depend on the token, so a real request supplies them.
-    let receipt: Receipt = create_request(&network.nodes[0], "closed", "timeout_ms=50000").expect_json(201);
-    network.nodes[0].stop();
-    let (mut writer, _, reader, _) =
-        nuhaven_store::open(network.nodes[0].file_system.clone(), nuhaven_store::Config::new(1)).unwrap();
-    let reference = reader.find_by_id(receipt.id.parse().unwrap()).unwrap().unwrap();
-    let content = writer.read_message(reference).unwrap().to_content();
-    for node in &mut network.nodes {
-        node.stop();
-        node.file_system = MemoryFileSystem::default();
-    }
-    (network, content, receipt.outbox_id)
+    let outbox_id = queue_update(node, "closed");
+    node.stop();
+    node.file_system.remove_all_files();
+    let key_hash = OutboxId::parse(outbox_id.parse().unwrap()).unwrap().key_hash;
+    (network, Content { key_hash, payload: "closed".into(), ..Content::default() }, outbox_id)
 }
 
-fn publish_text(node: &Node, text: &str) -> String {
-    create_request(node, text, "timeout_ms=50000").expect_json::<Receipt>(201).id
+fn save_text(node: &Node, text: &str) -> String {
+    crate::outbox::publish_text(node, text).id
 }
 
 /// Returns the status of a lookup by outbox id after a disk loss. With `is_key_reused`, an update of
@@ -96,14 +88,14 @@ fn retry_and_reply_find_the_last_fetched_use_of_a_key_after_it_is_pruned() {
     });
     recover_messages(&mut network, &uses);
     let (node, last_id) = (&network.nodes[0], get_id(&uses[2]));
-    assert_eq!(publish_text(node, "closed"), last_id);
+    assert_eq!(save_text(node, "closed"), last_id);
     let query = format!("timeout_ms=50000&link={outbox_id}");
     let reply: Receipt = create_request(node, "detour", &query).expect_json(201);
     network.nodes[1].wait_for_delivery(&reply.id);
     let records = network.nodes[1].get("/v1/deliveries?last=1").read_deliveries();
     assert_eq!(Vec::from_iter(records.flat_map(|record| record.links)), [last_id.as_str()]);
     prune_message(node, &last_id);
-    assert_eq!(publish_text(node, "closed"), last_id);
+    assert_eq!(save_text(node, "closed"), last_id);
     create_request(node, "closed", "").body("open").expect_problem(422, "key_reused");
     assert_eq!(create_request(node, "detour", &query).expect_json::<Receipt>(201), reply);
     create_request(node, "second detour", &query).expect_problem(422, "unknown_link");
@@ -120,9 +112,9 @@ fn fetched_key_expires_an_age_limit_after_its_timestamp() {
         let first = sender.sign_content(content);
         recover_messages(&mut network, std::slice::from_ref(&first));
         wait_until("the expiry", || compute_timestamp_micros(max_age) > sender.draft.timestamp_micros + 100_000);
-        let second_id = publish_text(&network.nodes[0], "closed");
+        let second_id = save_text(&network.nodes[0], "closed");
         assert_ne!(second_id, get_id(&first), "age {age:?}");
-        assert_eq!(publish_text(&network.nodes[0], "closed"), second_id);
+        assert_eq!(save_text(&network.nodes[0], "closed"), second_id);
         network.nodes[1].wait_for_delivery(&second_id);
         assert_eq!(network.nodes[1].get("/v1/deliveries").read_ids(), [get_id(&first), second_id]);
     }
@@ -142,7 +134,7 @@ fn assert_queued_retry_finds_expired_key(is_restarted: bool) {
         network.nodes[0].stop();
     }
     recover_messages(&mut network, &uses);
-    assert_eq!(crate::outbox_states::wait_for_outcome(&network.nodes[0], &outbox_id), None);
+    assert_eq!(wait_for_outcome(&network.nodes[0], &outbox_id), None);
     assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.id, get_id(&uses[1]));
 }
 
@@ -186,10 +178,10 @@ fn queue_retry_during_long_recovery(is_restarted: bool) -> (Vec<String>, usize) 
     drop(read_guards);
     node.wait_for_status("/readyz", 200);
     let last_id = node.publish("last");
-    let codes = crate::outbox::list_receipts(node).into_iter().filter_map(|receipt| Some(receipt.error?.code));
+    let codes = list_receipts(node).into_iter().filter_map(|receipt| Some(receipt.error?.code));
     let codes = codes.collect();
     network.nodes[1].wait_for_delivery(&last_id);
-    let texts = crate::outbox_states::read_messages(network.nodes[1].get("/v1/deliveries"));
+    let texts = read_messages(network.nodes[1].get("/v1/deliveries"));
     (codes, texts.iter().filter(|text| *text == "closed").count())
 }
 
@@ -232,39 +224,12 @@ fn queued_retry_is_not_sent_after_a_recovery_that_outlasts_its_fetched_key() {
     node.wait_for_status(&format!("/v1/messages/{original_id}"), 503);
     network.start_stopped_nodes();
     network.nodes[3].wait_for_delivery(&network.nodes[0].publish("last"));
-    assert_eq!(crate::outbox::list_receipts(&network.nodes[0]), []);
-    let texts = crate::outbox_states::read_messages(network.nodes[3].get("/v1/deliveries"));
+    assert_eq!(list_receipts(&network.nodes[0]), []);
+    let texts = read_messages(network.nodes[3].get("/v1/deliveries"));
     let texts = Vec::from_iter(texts.iter().map(|text| text.trim_end()));
     assert_eq!(texts, ["closed", "damaged payload", "before", "after", "last"]);
 }
 
-#[test]
-fn update_is_saved_once_its_original_is_delivered_although_its_copy_is_pending() {
-    let (mut network, content, _) = create_network_with_content();
-    let mut original_sender = Incarnation::new(&network, 0, 1).with_present_time();
-    let mut copy_sender = Incarnation::new(&network, 0, 2);
-    copy_sender.draft.timestamp_micros = original_sender.draft.timestamp_micros;
-    let (original, copy) = (original_sender.sign_content(content.clone()), copy_sender.sign_content(content));
-    append_records(&network.nodes[0], [Record::Incarnation(copy.header().slot().seq), Record::Message(&copy)]);
-    network.nodes[0].start();
-    assert_eq!(crate::outbox::list_receipts(&network.nodes[0])[0].id, get_id(&copy), "precondition: it is pending");
-    let request = create_request(&network.nodes[0], "closed", "timeout_ms=20000");
-    let waiting_publish = std::thread::spawn(move || request.expect_json::<Receipt>(201));
-    // No route shows that the request is waiting. A late one only checks less.
-    std::thread::sleep(Duration::from_millis(500));
-    start_incomplete_peers(&mut network, &original);
-    assert_eq!(waiting_publish.join().unwrap().id, get_id(&original));
-    let assert_saved = |node: &Node| {
-        assert_eq!(crate::outbox::list_receipts(node), []);
-        let receipt = get_entry(node, &get_id(&copy)).receipt;
-        assert_eq!((receipt.id, receipt.state), (get_id(&original), MessageState::Saved));
-        node.get(&format!("/v1/messages/{}", get_id(&copy))).expect_status(200);
-    };
-    assert_saved(&network.nodes[0]);
-    network.nodes[0].stop();
-    network.nodes[0].start();
-    assert_saved(&network.nodes[0]);
-}
 
 /// Without `is_stopped`, the backup is a snapshot, and the later messages continue its incarnation.
 fn assert_restore_revives_no_key(is_stopped: bool) {
@@ -272,7 +237,7 @@ fn assert_restore_revives_no_key(is_stopped: bool) {
     let mut network = Network::create(4, |_| {});
     network.nodes[0].config.retention.max_age_hours = MAX_AGE.as_secs_f64() / 3600.0;
     network.start_stopped_nodes();
-    let mut ids = Vec::from(["closed", "full"].map(|text| publish_text(&network.nodes[0], text)));
+    let mut ids = Vec::from(["closed", "full"].map(|text| save_text(&network.nodes[0], text)));
     if is_stopped {
         network.nodes[0].stop();
     }
@@ -286,7 +251,7 @@ fn assert_restore_revives_no_key(is_stopped: bool) {
     network.start_stopped_nodes();
     network.nodes[0].wait_for_delivery(&reused.id);
     assert_eq!(get_entry(&network.nodes[0], &reused.outbox_id).receipt.id, reused.id);
-    ids.extend([reused.id, publish_text(&network.nodes[0], "full")]);
+    ids.extend([reused.id, save_text(&network.nodes[0], "full")]);
     network.nodes[1].wait_for_delivery(&ids[3]);
     assert_eq!(network.nodes[1].get("/v1/deliveries").read_ids(), ids);
 }
@@ -316,6 +281,7 @@ fn create_saved_key(message: &Message) -> SavedKey {
         content_key: derive_content_key(header.compute_update_digest(Vec::new())),
         is_from_client: true,
         timestamp_micros: Some(header.timestamp_micros()),
+        request_digest: None,
     }
 }
 
@@ -335,15 +301,15 @@ fn repeat_key_during_recovery(age: Duration, is_pending: bool, is_restored: bool
     let messages = [first, sender.with_present_time().sign_text("open")];
     network.nodes[0].start();
     let status = create_request(&network.nodes[0], "closed", "timeout_ms=0").send().unwrap().status().as_u16();
-    assert_eq!(crate::outbox::list_receipts(&network.nodes[0]).len(), usize::from(is_pending));
+    assert_eq!(list_receipts(&network.nodes[0]).len(), usize::from(is_pending));
     if is_pending {
         create_request(&network.nodes[0], "closed", "timeout_ms=0").body("other").expect_problem(503, "recovering");
         assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.state, MessageState::Pending);
         network.nodes[0].request(reqwest::Method::DELETE, &format!("/v1/outbox/{outbox_id}")).expect_status(409);
     }
     recover_messages(&mut network, &messages[..=usize::from(is_restored)]);
-    wait_until("an empty outbox", || crate::outbox::list_receipts(&network.nodes[0]).is_empty());
-    let id = publish_text(&network.nodes[0], "closed");
+    wait_until("an empty outbox", || list_receipts(&network.nodes[0]).is_empty());
+    let id = save_text(&network.nodes[0], "closed");
     assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.id, id);
     network.nodes[1].wait_for_delivery(&id);
     (status, id != get_id(&messages[0]))
@@ -391,8 +357,8 @@ fn queued_update_of_an_earlier_process_matches_no_request_beyond_the_age_limit()
     node.start();
     assert_eq!(create_request(node, "closed", "").expect_json::<Receipt>(202), receipt);
     network.start_stopped_nodes();
-    network.nodes[1].wait_for_delivery(&publish_text(&network.nodes[0], "closed"));
-    assert_eq!(crate::outbox_states::read_messages(network.nodes[1].get("/v1/deliveries")), ["closed"]);
+    network.nodes[1].wait_for_delivery(&save_text(&network.nodes[0], "closed"));
+    assert_eq!(read_messages(network.nodes[1].get("/v1/deliveries")), ["closed"]);
 }
 
 /// Node 0 has saved "closed" an hour ago. Under a lower age limit, it has then signed "open" and an equal "closed",
@@ -418,22 +384,20 @@ fn pending_repetition_of_an_expired_key_is_sent_after_the_age_limit_is_raised() 
     for incarnation_number in [1, 2] {
         let (mut network, content, outbox_id) = create_network_with_content();
         let [_, _, second] = create_pending_repetition(&network, content, incarnation_number);
-        let (path, seed) = (&network.nodes[0].config.roster_file, network.spec.derive_authority_seed());
-        let roster = nuhaven_node::files::read_roster(path).unwrap();
-        let roster = roster.create_successor(seed, |draft| draft.members[1].quota.messages_per_second -= 1).unwrap();
-        std::fs::write(path, roster.encode()).unwrap();
+        let roster = network.create_second_roster(|draft| draft.members[1].quota.messages_per_second -= 1);
+        std::fs::write(&network.nodes[0].config.roster_file, roster).unwrap();
         network.nodes[0].start();
-        assert_eq!(crate::outbox::list_receipts(&network.nodes[0]).len(), 2);
+        assert_eq!(list_receipts(&network.nodes[0]).len(), 2);
         for id in [&get_id(&second), &outbox_id] {
             assert_eq!(get_entry(&network.nodes[0], id).receipt.state, MessageState::Pending);
         }
         let retry: Receipt = create_request(&network.nodes[0], "closed", "timeout_ms=0").expect_json(202);
         assert_eq!(retry.id, get_id(&second));
         network.start_stopped_nodes();
-        let id = publish_text(&network.nodes[0], "closed");
-        assert_ne!(id, get_id(&second), "precondition: it is signed again");
+        let id = save_text(&network.nodes[0], "closed");
+        assert_eq!(id, get_id(&second));
         network.nodes[1].wait_for_delivery(&id);
-        let texts = crate::outbox_states::read_messages(network.nodes[1].get("/v1/deliveries"));
+        let texts = read_messages(network.nodes[1].get("/v1/deliveries"));
         assert_eq!(texts, ["closed", "open", "closed"]);
         assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.id, id);
     }
@@ -441,8 +405,7 @@ fn pending_repetition_of_an_expired_key_is_sent_after_the_age_limit_is_raised() 
 
 /// The log has only the key of the first update, and lacks the first message of an incarnation between the two.
 #[test]
-#[should_panic(expected = "known issue U63")]
-fn known_issue_u63_pending_repetition_reads_saved_if_its_ancestors_are_pruned() {
+fn pending_repetition_stays_pending_if_its_ancestors_are_pruned() {
     let (mut network, content, outbox_id) = create_network_with_content();
     let [mut first_sender, mut second_sender, mut third_sender] =
         [1, 2, 3].map(|number| Incarnation::new(&network, 0, number).with_present_time());
@@ -457,7 +420,7 @@ fn known_issue_u63_pending_repetition_reads_saved_if_its_ancestors_are_pruned() 
     network.nodes[0].stop();
     append_records(&network.nodes[0], [Record::SavedKey(create_saved_key(&first))]);
     network.nodes[0].start();
-    assert_eq!(crate::outbox::list_receipts(&network.nodes[0]).len(), 1, "known issue U63");
+    assert_eq!(list_receipts(&network.nodes[0]).len(), 1);
 }
 
 #[test]
@@ -471,115 +434,23 @@ fn first_id_leads_to_an_update_that_was_signed_a_hundred_times() {
     assert_eq!(get_entry(&network.nodes[0], &get_id(&copies[0])).receipt.id, get_id(&copies[99]));
 }
 
-fn append_keys(node: &Node, key_count: u32) {
-    let create_key = |number: u32| {
-        Record::SavedKey(SavedKey::from_reference(KeyHash::from_key(&number.to_le_bytes()), MessageRef::default()))
-    };
-    append_records(node, (0..key_count).map(create_key));
-}
+
+
+
+
 
 #[test]
-fn full_key_share_is_a_problem_until_the_limit_is_raised() {
-    let mut network = create_network();
-    append_keys(&network.nodes[0], EXCESS_KEY_COUNT);
-    network.start_stopped_nodes();
-    let has_problem = |node: &Node| {
-        node.get("/v1/status").expect_json::<Status>(200).problems.iter().any(|problem| problem.kind == "keys_full")
-    };
-    wait_until("the problem", || has_problem(&network.nodes[0]));
-    network.nodes[0].stop();
-    network.nodes[0].config.retention.max_size_mib = 2;
-    network.start_stopped_nodes();
-    network.nodes[0].publish("closed");
-    assert!(!has_problem(&network.nodes[0]));
-}
-
-/// Returns whether node 0 refuses, sends or fails an update that is queued while it has `key_count` keys.
-fn resolves_queued_update(key_count: u32) -> bool {
-    let mut network = create_network();
-    append_keys(&network.nodes[0], key_count);
-    network.nodes[0].start();
-    let response = create_request(&network.nodes[0], "closed", "timeout_ms=0").send().unwrap();
-    if response.status() == 429 {
-        return true;
-    }
-    assert_eq!(response.status(), 202, "precondition: the update is queued");
-    let outbox_id = response.json::<Receipt>().unwrap().outbox_id;
-    network.start_stopped_nodes();
-    network.nodes[0].wait_for_delivery(&network.nodes[1].publish("open"));
-    let start = Instant::now();
-    while get_entry(&network.nodes[0], &outbox_id).receipt.state == MessageState::Queued {
-        if start.elapsed() > Duration::from_secs(10) {
-            return false;
-        }
-        std::thread::sleep(Duration::from_millis(100));
-    }
-    true
-}
-
-#[test]
-fn node_without_room_for_a_key_fails_a_queued_update() {
-    assert!(resolves_queued_update(EXCESS_KEY_COUNT / 2), "precondition: a node with room sends the update");
-    assert!(resolves_queued_update(EXCESS_KEY_COUNT), "the update stays queued");
-}
-
-/// Returns whether node 0 answers `keys_full` after it has fetched `message_count` own messages whose keys have expired.
-fn refuses_update_after_disk_loss(message_count: u32) -> bool {
+fn node_publishes_after_it_has_fetched_more_expired_keys_than_fit_their_share() {
     let mut network = create_network();
     let mut sender = Incarnation::new(&network, 0, 1);
     sender.draft.timestamp_micros = compute_timestamp_micros(EXPIRED_AGE);
-    let messages = Vec::from_iter((0..message_count).map(|number| sender.sign_text(&number.to_string())));
+    let messages = Vec::from_iter((0..2000).map(|number| sender.sign_text(&number.to_string())));
     recover_messages(&mut network, &messages);
-    let response = network.nodes[0].post("/v1/messages?timeout_ms=50000").body("closed").send().unwrap();
-    let (status, body) = (response.status(), response.text().unwrap());
-    assert!(status == 201 || body.contains("keys_full"), "unexpected status {status}: {body}");
-    status != 201
+    save_text(&network.nodes[0], "closed");
 }
 
-#[test]
-fn expired_keys_do_not_fill_their_share_after_a_disk_loss() {
-    assert!(!refuses_update_after_disk_loss(EXCESS_KEY_COUNT / 2), "precondition: a node with room publishes");
-    assert!(!refuses_update_after_disk_loss(EXCESS_KEY_COUNT), "a new update gets keys_full");
-}
 
-#[test]
-fn leftover_file_of_a_pruned_retry_does_not_read_failed() {
-    let response = look_up_leftover_file(|_, _| {});
-    assert!(response.contains("unknown_message"), "{response}");
-}
 
-/// Release 0.4.0 left the file if the client of the retry disconnected, and saved its keys without a timestamp.
-#[test]
-#[should_panic(expected = "known issue N29")]
-fn known_issue_n29_leftover_file_of_a_pruned_retry_reads_failed() {
-    let response = look_up_leftover_file(|node, key_hash| {
-        let config = nuhaven_store::Config::new(1);
-        let key = nuhaven_store::open(node.file_system.clone(), config).unwrap().0.find_saved_key(key_hash, true);
-        let key = SavedKey { timestamp_micros: None, ..key.unwrap() };
-        append_records(node, [Record::SavedKey(key)]);
-    });
-    assert!(!response.contains(r#""state":"failed""#), "known issue N29: {response}");
-}
-
-/// Returns the response for a failed update whose file outlasts its pruned retry. `edit_log` gets the stopped node.
-fn look_up_leftover_file(edit_log: impl FnOnce(&Node, KeyHash)) -> String {
-    let mut network = create_network();
-    network.nodes[0].start();
-    let query = format!("link={}", crate::network::UNKNOWN_ID);
-    let Receipt { outbox_id, .. } = create_request(&network.nodes[0], "reply", &query).expect_json(202);
-    network.start_stopped_nodes();
-    let node = &mut network.nodes[0];
-    wait_until("the update fails", || get_entry(node, &outbox_id).receipt.state == MessageState::Failed);
-    let path = crate::outbox::list_queue_files(node).remove(0);
-    let content = std::fs::read(&path).unwrap();
-    let saved: Receipt = create_request(node, "reply", "timeout_ms=50000").expect_json(201);
-    prune_message(node, &saved.id);
-    node.stop();
-    std::fs::write(path, content).unwrap();
-    edit_log(node, KeyHash(*outbox_id.parse::<MessageId>().unwrap().0.last_chunk().unwrap()));
-    network.start_stopped_nodes();
-    network.nodes[0].get(&format!("/v1/outbox/{outbox_id}")).send().unwrap().text().unwrap()
-}
 
 /// The fetched key is valid when another update is queued, and has expired at the restart.
 #[test]

@@ -198,26 +198,21 @@ fn long_searches_on_a_slow_disk_are_not_reported_as_a_stall() {
 }
 
 #[test]
-fn blocked_write_in_the_outbox_is_reported_until_it_ends() {
-    let (mut network, lock) = (start_recovering_node(), Arc::new(Mutex::new(())));
-    let (node, hook_lock) = (&mut network.nodes[0], lock.clone());
-    node.stop();
-    let wait_for_lock = move || {
-        drop(hook_lock.lock());
-        Ok(())
-    };
-    node.start_with_hooks(|| Hooks { outbox_hook: Some(Arc::new(wait_for_lock)), ..Hooks::default() });
+fn blocked_write_of_a_queued_update_is_reported_until_it_ends() {
+    let network = start_recovering_node();
+    let node = &network.nodes[0];
     node.wait_for_status("/livez", 200);
     let is_reported = || {
         let status: Status = node.get("/v1/status").expect_json(200);
-        status.problems.iter().any(|problem| problem.kind == "disk_stalled" && problem.detail.contains("outbox"))
+        status.problems.iter().any(|problem| problem.kind == "disk_stalled")
     };
     std::thread::scope(|scope| {
-        let _write_guard = lock.lock();
-        scope.spawn(|| create_request(node, "queued", "").expect_status(202));
+        let _sync_guard = node.file_system.block_syncs();
+        let publisher = scope.spawn(|| create_request(node, "queued", "").expect_status(202));
         wait_until("a problem", is_reported);
+        assert!(!publisher.is_finished());
     });
-    assert!(!is_reported());
+    wait_until("the end of the problem", || !is_reported());
 }
 
 #[test]

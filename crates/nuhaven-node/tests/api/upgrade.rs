@@ -1,6 +1,8 @@
-//! The data directories of two nodes, as the programs of releases 0.2.0 to 0.5.0 wrote them.
+//! The data directories of two nodes, as the programs of releases 0.1.0 to 0.6.0 wrote them.
 //!
 //! `receipts.json` has the responses, by the text that is both payload and idempotency key.
+//!
+//! In `release-0.1.0`, which had no queue, node 0 saved "saved", and accepted "pending" and "also pending" without node 1.
 //!
 //! In `release-0.2.0`, a failed directory sync has left two queued files with one number, and two with one key.
 //!
@@ -9,34 +11,28 @@
 //! A program linked with that release's crates added an undelivered copy of "signed twice" in a later incarnation to both
 //! logs, pruned the first segment with a lower `max_bytes`, and closed the active segment of node 1. The pruned update is
 //! therefore in a log record at node 0, and in a checkpoint at node 1. The release then ran once on each directory.
-//! `space.reserve` is omitted. The file `baseline` belongs to `outbox_states.rs`.
+//! `space.reserve` is omitted. The file `baseline` belongs to `legacy_outbox.rs`.
 //!
 //! `release-0.4.0` has the same updates without the undelivered copy, and only the release's program wrote it. Node 1 signed
 //! "signed twice" again after a roster change, and node 0 "signed again" before "saved". `earlier-ids.json` has their first
 //! ids. A start with `max_size_mib = 1` pruned the first segment, and only node 1 closed another segment afterwards.
-//! `release-0.5.0` was made in the same way, and neither node has a closed segment.
+//! `release-0.5.0` and `release-0.6.0` were made in the same way, and neither node has a closed segment.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, path::{Path, PathBuf}};
 
 use nuhaven_client::types::{Delivery, LogEnd, MessageState, Receipt};
 use nuhaven_node::files::read_roster;
-use nuhaven_proto::message::{Content, Header};
-use nuhaven_proto::storage::{Recovered, Storage, derive_content_key};
-use nuhaven_proto::types::{KeyHash, MessageId, Seq};
 use nuhaven_proto::{keys::AuthorityKey, roster::RosterDraft};
-use nuhaven_store::{Config, DiskFileSystem, FileSystem};
+use nuhaven_store::{DiskFileSystem, FileSystem};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 
-use crate::history::Incarnation;
 use crate::network::{Network, Node, RequestExt};
-use crate::outbox::{create_request, get_entry, list_queue_files, list_receipts};
-use crate::outbox_states::{Backup, read_messages};
+use crate::outbox::{create_request, get_entry, list_receipts, read_messages, read_sent_texts};
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.2.0");
-const RELEASE_0_3_0_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.3.0");
-const RELEASE_0_4_0_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.4.0");
-const RELEASE_0_5_0_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.5.0");
+fn get_fixture(release: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/release-{release}"))
+}
 
 fn load_network(fixture: &Path) -> Network {
     // Opening a data directory locks it, also for reading.
@@ -52,7 +48,12 @@ fn load_network(fixture: &Path) -> Network {
         for (file, size) in disk.list_files().unwrap() {
             node.file_system.write_chunks(file, 0, &[disk.read_range(file, 0..size).unwrap()]).unwrap();
         }
-        Backup::new(&node.file_system, &directory).restore_files(node);
+        let outbox_directory = node.config.data_directory.join("outbox");
+        fs::create_dir_all(&node.config.data_directory).unwrap();
+        for entry in fs::read_dir(directory.join("outbox")).into_iter().flatten().map(Result::unwrap) {
+            fs::create_dir_all(&outbox_directory).unwrap();
+            fs::copy(entry.path(), outbox_directory.join(entry.file_name())).unwrap();
+        }
         let owner_name = format!("{index}.member-id");
         if directory.join(&owner_name).exists() {
             fs::copy(directory.join(&owner_name), node.config.data_directory.join(owner_name)).unwrap();
@@ -71,27 +72,33 @@ fn create_next_roster(network: &Network, fixture: &Path) -> Vec<u8> {
     draft.build().unwrap().sign(&AuthorityKey::from_file_text(&key_text).unwrap()).unwrap().encode().to_vec()
 }
 
-/// Writes the actual creation time into each queued file. Otherwise the node detects a copy, and fails the update.
-fn update_creation_times(node: &Node) {
-    for path in list_queue_files(node) {
-        let content = fs::read(&path).unwrap();
-        let (format_version, json) = content[blake3::OUT_LEN..content.len() / 2].split_first().unwrap();
-        let mut document: serde_json::Value = serde_json::from_slice(json).unwrap();
-        *document.get_mut("creation_time").unwrap() = serde_json::json!(fs::metadata(&path).unwrap().created().ok());
-        let mut body = [vec![*format_version], serde_json::to_vec(&document).unwrap()].concat();
-        body.resize(1 + json.len(), b' ');
-        fs::write(&path, [blake3::hash(&body).as_bytes(), &body[..]].concat().repeat(2)).unwrap();
-    }
-}
 
 fn read_json<T: DeserializeOwned>(path: &Path) -> T {
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
 
 #[test]
+fn data_directory_of_release_0_1_0_opens_whole() {
+    let fixture = &get_fixture("0.1.0");
+    let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
+    let mut network = load_network(fixture);
+    let roster = create_next_roster(&network, fixture);
+    network.nodes.iter().for_each(|node| fs::write(&node.config.roster_file, &roster).unwrap());
+    network.nodes[0].start();
+    let ids = Vec::from_iter(list_receipts(&network.nodes[0]).into_iter().map(|receipt| receipt.id));
+    assert_eq!(ids, ["pending", "also pending"].map(|text| receipts[text].id.clone()));
+    assert_eq!(read_sent_texts(&mut network), ["saved", "pending", "also pending"]);
+    for (text, receipt) in &receipts {
+        network.nodes[1].wait_for_delivery(&receipt.id);
+        let retry = create_request(&network.nodes[0], text, "").header("content-type", "text/plain");
+        assert_eq!(retry.expect_json::<Receipt>(201).id, receipt.id, "{text}");
+    }
+}
+
+#[test]
 fn data_directory_of_release_0_2_0_opens_whole() {
     use MessageState::*;
-    let fixture = Path::new(FIXTURE_DIRECTORY);
+    let fixture = &get_fixture("0.2.0");
     let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
     let LogEnd { cursor, checkpoint, .. } = read_json(&fixture.join("checkpoint.json"));
     nuhaven_node::Config::load(&fixture.join("node-0/nuhaven.toml")).unwrap();
@@ -100,7 +107,7 @@ fn data_directory_of_release_0_2_0_opens_whole() {
     network.nodes[0].start();
     let node = &network.nodes[0];
     let states: Vec<_> = list_receipts(node).iter().map(|receipt| receipt.state).collect();
-    assert_eq!(states, [Pending, Failed, Queued, Queued]);
+    assert_eq!(states, [Failed, Pending, Queued, Queued]);
     for (text, expected) in [
         ("saved", Saved),
         ("signed again", Saved),
@@ -132,76 +139,29 @@ fn data_directory_of_release_0_2_0_opens_whole() {
     assert_eq!(list_receipts(node).len(), 1);
 }
 
-#[test]
-fn pruned_update_of_release_0_3_0_matches_its_undelivered_copy() {
-    check_pruned_update(Path::new(RELEASE_0_3_0_DIRECTORY), |_, recovered| {
-        recovered.messages.iter().find(|header| header.slot().sender.0 == 1).unwrap().clone()
-    });
-}
 
-#[test]
-fn pruned_update_of_release_0_4_0_matches_a_later_copy() {
-    check_later_copy(Path::new(RELEASE_0_4_0_DIRECTORY));
-}
 
-#[test]
-fn pruned_update_of_release_0_5_0_matches_a_later_copy() {
-    check_later_copy(Path::new(RELEASE_0_5_0_DIRECTORY));
-}
 
-fn check_later_copy(fixture: &Path) {
-    let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
-    let outbox_id: MessageId = receipts["signed twice"].outbox_id.parse().unwrap();
-    check_pruned_update(fixture, |network, _| {
-        let mut incarnation = Incarnation::new(network, 1, 0);
-        incarnation.draft.slot.seq = Seq::new(read_roster(&fixture.join("roster.bin")).unwrap().roster().version, 0, 0);
-        let copy = incarnation.sign_content(Content {
-            links: Vec::new(),
-            content_type: "text/plain".to_owned(),
-            key_hash: KeyHash(*outbox_id.0.last_chunk().unwrap()),
-            payload: "signed twice".into(),
-            request_digest: None,
-        });
-        copy.header().clone()
-    });
-}
 
-/// Checks that both logs recognize the result of `get_copy` as a copy of the pruned update "signed twice".
-fn check_pruned_update(fixture: &Path, get_copy: impl Fn(&Network, &Recovered) -> Header) {
-    let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
-    let original_id = receipts["signed twice"].id.parse().unwrap();
-    let network = load_network(fixture);
-    for (index, node) in network.nodes.iter().enumerate() {
-        // The first start reads the release's format, and the second reads the current one.
-        for nonce in [1, 2] {
-            assert_eq!(nuhaven_store::verify(node.file_system.clone()).unwrap().problems, []);
-            let (mut writer, _, reader, recovered) =
-                nuhaven_store::open(node.file_system.clone(), Config::new(nonce)).unwrap();
-            assert_eq!(reader.find_by_id(original_id).unwrap(), None);
-            let copy = &get_copy(&network, &recovered);
-            let candidates = writer.list_pruned_updates(copy);
-            assert_eq!(
-                Vec::from_iter(candidates.iter().map(|(reference, content_key)| (reference.id, *content_key))),
-                [(original_id, derive_content_key(copy.compute_update_digest([])))],
-                "node {index}, start {nonce}"
-            );
-        }
-    }
-}
 
 #[test]
 fn data_directory_of_release_0_3_0_opens_whole() {
-    check_data_directory(Path::new(RELEASE_0_3_0_DIRECTORY), |_, _| {});
+    check_data_directory(&get_fixture("0.3.0"), |_, _| {});
 }
 
 #[test]
 fn data_directory_of_release_0_4_0_opens_whole() {
-    check_data_directory_with_earlier_ids(Path::new(RELEASE_0_4_0_DIRECTORY));
+    check_data_directory_with_earlier_ids(&get_fixture("0.4.0"));
 }
 
 #[test]
 fn data_directory_of_release_0_5_0_opens_whole() {
-    check_data_directory_with_earlier_ids(Path::new(RELEASE_0_5_0_DIRECTORY));
+    check_data_directory_with_earlier_ids(&get_fixture("0.5.0"));
+}
+
+#[test]
+fn data_directory_of_release_0_6_0_opens_whole() {
+    check_data_directory_with_earlier_ids(&get_fixture("0.6.0"));
 }
 
 fn check_data_directory_with_earlier_ids(fixture: &Path) {
@@ -218,8 +178,7 @@ fn check_data_directory(fixture: &Path, check_release: impl Fn(&Network, &BTreeM
     let LogEnd { cursor, checkpoint, .. } = read_json(&fixture.join("checkpoint.json"));
     nuhaven_node::Config::load(&fixture.join("node-0/nuhaven.toml")).unwrap();
     let mut network = load_network(fixture);
-    update_creation_times(&network.nodes[0]);
-    // After this roster change, node 0 signs "pending" again, and node 1 drops any copy of "signed twice".
+    // After this roster change, node 0 carries "pending", and node 1 drops any copy of "signed twice".
     let roster = create_next_roster(&network, fixture);
     network.nodes.iter().for_each(|node| fs::write(&node.config.roster_file, &roster).unwrap());
 
@@ -253,6 +212,7 @@ fn check_data_directory(fixture: &Path, check_release: impl Fn(&Network, &BTreeM
         }
         let node = &network.nodes[0];
         let [pending_id, queued_id] = ["pending", "queued"].map(|text| get_entry(node, &receipts[text].id).receipt.id);
+        assert_eq!(pending_id, receipts["pending"].id);
         assert_eq!(node.get(&format!("/v1/messages/{queued_id}")).expect_json::<Delivery>(200).links, [pending_id]);
         network.nodes[1].wait_for_delivery(&queued_id);
         let expected = ["after cursor", "pending", "queued"];
@@ -268,7 +228,7 @@ fn check_data_directory(fixture: &Path, check_release: impl Fn(&Network, &BTreeM
 
 #[test]
 fn damaged_pending_update_of_release_0_2_0_fails() {
-    let fixture = Path::new(FIXTURE_DIRECTORY);
+    let fixture = &get_fixture("0.2.0");
     let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
     for is_header_damaged in [false, true] {
         let mut network = load_network(fixture);

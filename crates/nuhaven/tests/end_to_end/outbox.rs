@@ -54,7 +54,7 @@ fn updates_queued_while_cut_off_survive_a_restart_and_are_followed_to_saved() {
 }
 
 #[test]
-fn publish_fails_if_its_queued_update_is_deleted_and_verify_reads_the_outbox() {
+fn publish_fails_if_its_queued_update_is_deleted_and_verify_reads_an_old_outbox() {
     let testnet = Testnet::start(2);
     (0..2).for_each(|index| testnet.kill_node(index));
     let spawn_client = |arguments: &str| testnet.spawn_client(0, arguments);
@@ -76,9 +76,12 @@ fn publish_fails_if_its_queued_update_is_deleted_and_verify_reads_the_outbox() {
     spawn_client("publish update.txt --timeout-ms 0").expect_success();
     drop(node);
     spawn_client("storage verify").expect_success();
-    let path =
-        fs::read_dir(testnet.resolve_path("testnet/node-0000/data/outbox")).unwrap().next().unwrap().unwrap().path();
-    let mut content = fs::read(&path).unwrap();
+
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/../nuhaven-node/tests/release-0.6.0/node-0/data/outbox");
+    let entry = fs::read_dir(fixture).unwrap().next().unwrap().unwrap();
+    let directory = testnet.resolve_path("testnet/node-0000/data/outbox");
+    fs::create_dir(&directory).unwrap();
+    let (path, mut content) = (directory.join(entry.file_name()), fs::read(entry.path()).unwrap());
     for (offset, expected_advice) in [(100, "start the node"), (content.len() - 100, "restore a backup")] {
         content[offset] ^= 1;
         fs::write(&path, &content).unwrap();
@@ -87,8 +90,8 @@ fn publish_fails_if_its_queued_update_is_deleted_and_verify_reads_the_outbox() {
 }
 
 #[test]
-fn wait_continues_after_a_provisional_failure_unless_the_node_needs_a_new_key() {
-    for (code, is_saved) in [("unknown_link", true), ("revoked", false)] {
+fn wait_continues_after_a_provisional_failure_unless_the_node_cannot_send() {
+    for (code, is_saved) in [("unknown_link", true), ("revoked", false), ("fenced", false)] {
         let (listener, id) = (TcpListener::bind("127.0.0.1:0").unwrap(), "1".repeat(64));
         let arguments =
             format!("outbox {id} --wait --json --token token --api http://{}", listener.local_addr().unwrap());

@@ -1,0 +1,85 @@
+//! Unsaved updates whose records are damaged or unreadable.
+
+use nuhaven_client::types::{MessageState, Receipt};
+
+use crate::history::{damage_bytes, find_bytes};
+use crate::network::{Network, RequestExt};
+use crate::outbox::{
+    create_delete_request, create_request, get_entry, list_receipts, publish_text, read_sent_texts,
+    start_recovering_node, wait_for_outcome,
+};
+
+/// Node 0 is stopped, and has the updates "closed" and "open" in `state`. Only the payload of the first has the bytes
+/// "closed", in sectors of its own. Returns their outbox ids.
+fn create_unsaved_updates(state: MessageState) -> (Network, [String; 2]) {
+    let mut network = start_recovering_node();
+    if state == MessageState::Pending {
+        network.start_stopped_nodes();
+        network.nodes[1].stop();
+    }
+    let ids = ["closed", "open"].map(|text| {
+        let request = create_request(&network.nodes[0], text, "timeout_ms=0").body(format!("{text:^20000}"));
+        let receipt: Receipt = request.expect_json(202);
+        assert_eq!(receipt.state, state);
+        receipt.outbox_id
+    });
+    network.nodes[0].stop();
+    (network, ids)
+}
+
+#[test]
+fn unsaved_update_survives_one_damaged_copy() {
+    for state in [MessageState::Queued, MessageState::Pending] {
+        for copy_index in 0.. {
+            let (mut network, _) = create_unsaved_updates(state);
+            let Some(&(file, offset)) = find_bytes(&network.nodes[0], b"closed").get(copy_index) else {
+                assert!(copy_index > 0, "precondition: the log has the payload");
+                break;
+            };
+            network.nodes[0].file_system.flip_bit(file, offset, 0).unwrap();
+            assert_eq!(read_sent_texts(&mut network), ["closed", "open"], "{state:?}, copy_index {copy_index}");
+        }
+    }
+}
+
+#[test]
+fn queued_update_without_an_intact_copy_fails_and_blocks_no_other() {
+    let (mut network, [damaged_id, _]) = create_unsaved_updates(MessageState::Queued);
+    damage_bytes(&network.nodes[0], b"closed");
+    assert_eq!(read_sent_texts(&mut network), ["open"]);
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    assert_eq!(wait_for_outcome(node, &damaged_id).as_deref(), Some("damaged"));
+    assert_eq!(get_entry(node, &damaged_id).payload.as_deref(), Some(""));
+    assert!(create_delete_request(node, &damaged_id).send().unwrap().status().is_success());
+    assert_eq!(list_receipts(node), []);
+}
+
+#[test]
+fn retry_replaces_a_damaged_update() {
+    for state in [MessageState::Queued, MessageState::Pending] {
+        let (mut network, [damaged_id, _]) = create_unsaved_updates(state);
+        damage_bytes(&network.nodes[0], b"closed");
+        network.start_stopped_nodes();
+        let node = &network.nodes[0];
+        assert_eq!(wait_for_outcome(node, &damaged_id).as_deref(), Some("damaged"), "{state:?}");
+        let retry = create_request(node, "closed", "timeout_ms=50000").body(format!("{:^20000}", "closed"));
+        let saved: Receipt = retry.expect_json(201);
+        assert_eq!(get_entry(node, &damaged_id).receipt, saved);
+        network.nodes[1].wait_for_delivery(&publish_text(node, "later").id);
+    }
+}
+
+#[test]
+fn read_errors_that_end_fail_no_update() {
+    for state in [MessageState::Queued, MessageState::Pending] {
+        let (mut network, _) = create_unsaved_updates(state);
+        let node = &mut network.nodes[0];
+        let locations = find_bytes(node, b"closed");
+        node.start();
+        assert!(node.wait_for_start());
+        locations.iter().for_each(|&(file, offset)| node.file_system.fail_sector(file, offset, 3).unwrap());
+        assert_eq!(read_sent_texts(&mut network), ["closed", "open"], "{state:?}");
+    }
+}
