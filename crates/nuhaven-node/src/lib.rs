@@ -24,6 +24,6 @@ pub mod stream;
 
 pub use config::Config;
 pub use config_check::{CheckReport, check_config};
-pub use node::{Hooks, run, run_until, run_with};
 pub use legacy_outbox::verify_outbox;
+pub use node::{Hooks, run, run_until, run_with};
 pub use server::get_send_queue_size;

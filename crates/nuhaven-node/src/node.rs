@@ -17,16 +17,15 @@ use crate::config_check::IMPLICIT_TOKENS_WARNING;
 use crate::disk_space::{DiskMonitor, SizeLimit};
 use crate::driver::{self, Clock};
 use crate::files::{check_token_marker, claim_data_directory, read_key, read_roster, write_token_marker};
-use crate::logger::{flush_logger, install_logger};
 use crate::legacy_outbox::{Import, LogState};
+use crate::logger::{flush_logger, install_logger};
 use crate::reload::Reloader;
 use crate::roster_backup::RosterBackup;
 use crate::server::{self, Server};
 
 /// Every file operation may hang, so the roster backup, the disk monitor and a reload have one more thread each, and work
 /// that needs no file has another. All but the first start on demand.
-const MAX_REPLAY_THREADS: usize =
-    driver::LOG_READ_THREAD_COUNT + 4;
+const MAX_REPLAY_THREADS: usize = driver::LOG_READ_THREAD_COUNT + 4;
 
 /// What a test driver may substitute.
 pub struct Hooks {
@@ -41,12 +40,7 @@ pub struct Hooks {
 
 impl Default for Hooks {
     fn default() -> Self {
-        Self {
-            socket: None,
-            api_listener: None,
-            wrap_engine: Box::new(|engine| Box::new(engine)),
-            clock_offset_ms: 0,
-        }
+        Self { socket: None, api_listener: None, wrap_engine: Box::new(|engine| Box::new(engine)), clock_offset_ms: 0 }
     }
 }
 

@@ -25,7 +25,10 @@ pub enum Found {
 /// What the engine knows about an id that was not in the log.
 enum Undelivered {
     Unsaved(OutboxEntry, Option<Bytes>),
-    Saved { message_id: MessageId, batch: u64 },
+    Saved {
+        message_id: MessageId,
+        batch: u64,
+    },
     /// The error, unless the message has reached the log since.
     Missing(ApiError),
 }
@@ -61,7 +64,8 @@ pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiRe
 /// Lets a ready node learn which updates its member has published, so that its answer is final. It may not succeed.
 pub async fn wait_for_fence(api: &Api) -> ApiResult<()> {
     let is_fencing = |engine: &mut Engine| {
-        let is_needed = engine.state() == NodeState::Ready && engine.get_send_error().is_none() && !engine.is_history_known();
+        let is_needed =
+            engine.state() == NodeState::Ready && engine.get_send_error().is_none() && !engine.is_history_known();
         if is_needed {
             engine.request_fence();
         }

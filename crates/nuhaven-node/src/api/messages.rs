@@ -79,7 +79,9 @@ async fn respond_with_delivery(
             api.handle.read_memory_or_log(move || create_response(cursor, delivery)).await?
         }
         // The data directory may be a backup from before the update was saved.
-        Found::Unsaved(entry, _) if entry.status.is_provisional && entry.timestamp_micros < api.handle.get_start_micros() => {
+        Found::Unsaved(entry, _)
+            if entry.status.is_provisional && entry.timestamp_micros < api.handle.get_start_micros() =>
+        {
             return Err(create_recovering_error(id));
         }
         Found::Unsaved(entry, _) => respond_with_receipt(create_receipt(api, entry.status)),

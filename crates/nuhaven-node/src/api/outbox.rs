@@ -80,7 +80,9 @@ pub async fn delete_outbox_entry(State(api): State<Arc<Api>>, PathId(id): PathId
     if let Found::Unsaved(entry, _) = find_message(&api, id, false).await? {
         check_storage(&api.handle)?;
         let outbox_id = entry.status.outbox_id;
-        if let Some((deletion, batch)) = api.handle.call(move |event_loop| event_loop.engine().delete_update(outbox_id)).await? {
+        if let Some((deletion, batch)) =
+            api.handle.call(move |event_loop| event_loop.engine().delete_update(outbox_id)).await?
+        {
             wait_until_durable(&api.handle, batch).await?;
             return Ok(match deletion {
                 Deletion::NeverSent => StatusCode::NO_CONTENT,

@@ -34,7 +34,6 @@ pub fn list_problems(
     problems.map(|(kind, detail)| NodeProblem { kind: kind.to_owned(), detail }).collect()
 }
 
-
 #[derive(Default)]
 pub struct ProblemLog {
     kinds: BTreeSet<String>,

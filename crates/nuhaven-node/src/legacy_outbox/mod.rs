@@ -76,7 +76,8 @@ impl Import {
         let mut updates: Vec<ImportedUpdate> = Vec::new();
         for (kind, name) in list_files(&directory).with_context(|| format!("cannot list {directory:?}"))? {
             let path = directory.join(&name);
-            let describe_error = || format!("cannot read {path:?}; if it does not recover, set its extension to .damaged");
+            let describe_error =
+                || format!("cannot read {path:?}; if it does not recover, set its extension to .damaged");
             match kind {
                 // A later message shows that the interrupted recovery had found another directory's messages.
                 FileKind::Baseline => {
@@ -117,7 +118,8 @@ impl Import {
     }
 
     pub fn remove_directory(self) -> io::Result<()> {
-        let [directory, imported] = [DIRECTORY_NAME, IMPORTED_DIRECTORY_NAME].map(|name| self.data_directory.join(name));
+        let [directory, imported] =
+            [DIRECTORY_NAME, IMPORTED_DIRECTORY_NAME].map(|name| self.data_directory.join(name));
         if !directory.try_exists()? {
             return Ok(());
         }
@@ -140,7 +142,8 @@ fn convert_update(key_hash: KeyHash, UpdateFile { metadata, payload }: UpdateFil
     let Metadata { timestamp_micros, links, content_type, error, bare_key_hash } = metadata;
     let payload = base64_simd::STANDARD.decode_to_vec(payload).ok()?;
     // The client has an outbox id that does not cover the links.
-    let digest = compute_request_digest(key_hash, blake3::hash(&payload).into(), &content_type, &[], &Attributes::default());
+    let digest =
+        compute_request_digest(key_hash, blake3::hash(&payload).into(), &content_type, &[], &Attributes::default());
     let links = links.into_iter().map(|id| Link { id, update: None }).collect();
     let request = PublishRequest {
         key_hash,

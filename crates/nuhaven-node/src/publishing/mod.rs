@@ -159,7 +159,8 @@ impl<R> PublishRequests<R> {
             PublishError::HistoryUnknown => Some((HoldCause::Fence, held.accept_deadline)),
             PublishError::Overloaded => Some((HoldCause::Overload, held.accept_deadline)),
             PublishError::UnknownLink(id)
-                if OutboxId::parse(id).is_none() && (last_cause != Some(HoldCause::Link(id)) || sender.may_deliver_later(id)) =>
+                if OutboxId::parse(id).is_none()
+                    && (last_cause != Some(HoldCause::Link(id)) || sender.may_deliver_later(id)) =>
             {
                 Some((HoldCause::Link(id), held.deadline.min(time + VOTE_TRANSIT_TIMEOUT)))
             }

@@ -62,7 +62,11 @@ impl Fixture {
     }
 
     fn poll_at(&mut self, time_ms: u64) -> Vec<PublishOutcome> {
-        self.requests.poll_outcomes(&mut self.sender, to_now(time_ms)).into_iter().map(|((), outcome)| outcome).collect()
+        self.requests
+            .poll_outcomes(&mut self.sender, to_now(time_ms))
+            .into_iter()
+            .map(|((), outcome)| outcome)
+            .collect()
     }
 
     /// Follows `next_deadline`, and returns the first outcome with its time in milliseconds.
@@ -178,7 +182,9 @@ fn ready_node_holds_a_request_until_the_fence_or_for_5_seconds() {
 #[test]
 fn unknown_link_waits_within_the_timeout_while_it_may_be_on_its_way() {
     let error = PublishError::UnknownLink(LINK_ID);
-    for (timeout_ms, is_behind, expected_ms) in [(0, true, 0), (300, false, 300), (9500, false, 1000), (9500, true, 9500)] {
+    for (timeout_ms, is_behind, expected_ms) in
+        [(0, true, 0), (300, false, 300), (9500, false, 1000), (9500, true, 9500)]
+    {
         let mut fixture = Fixture::new(Err(error.clone()));
         fixture.sender.is_behind = is_behind;
         fixture.submit_request(timeout_ms);

@@ -97,7 +97,8 @@ impl<R> Waiters<R> {
     ) {
         self.by_id.retain(|_, waiters| {
             for waiter in waiters.extract_if(.., &mut predicate) {
-                let outcome = waiter.get_durable_status(progress).map_or(PublishOutcome::Unknown, PublishOutcome::Accepted);
+                let outcome =
+                    waiter.get_durable_status(progress).map_or(PublishOutcome::Unknown, PublishOutcome::Accepted);
                 outcomes.push((waiter.reply, outcome));
             }
             !waiters.is_empty()

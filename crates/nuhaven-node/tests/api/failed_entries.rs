@@ -14,7 +14,6 @@ use crate::outbox::{
 use crate::retries::prune_message;
 use crate::saved_keys::{compute_timestamp_micros, create_network_with_content, recover_messages};
 
-
 /// A lower age limit ends the key of the earlier update.
 #[test]
 fn retry_after_the_expiry_of_a_reused_key_replaces_the_failed_update() {
@@ -37,7 +36,6 @@ fn retry_after_the_expiry_of_a_reused_key_replaces_the_failed_update() {
     assert_eq!(list_receipts(node), []);
 }
 
-
 #[test]
 fn damaged_update_stays_failed_if_only_an_earlier_update_has_its_key() {
     let (mut network, content, outbox_id) = create_network_with_content();
@@ -51,7 +49,6 @@ fn damaged_update_stays_failed_if_only_an_earlier_update_has_its_key() {
     recover_messages(&mut network, &[earlier]);
     assert!(wait_for_outcome(&network.nodes[0], &outbox_id).is_some());
 }
-
 
 /// The backup's queued update was saved, and its key was used again after its expiry.
 #[test]
@@ -81,10 +78,6 @@ fn restored_update_stays_failed_if_an_earlier_update_has_its_key() {
     create_request(&network.nodes[0], "closed", "").expect_status(201);
     assert_eq!(list_receipts(&network.nodes[0]).len(), 1);
 }
-
-
-
-
 
 #[test]
 fn outbox_id_of_a_deleted_update_does_not_cite_a_pruned_one_with_its_key() {

@@ -12,7 +12,10 @@ fn create_network() -> Network {
     let mut network = Network::start(2, |_| {});
     network.nodes[1].stop();
     let node = &mut network.nodes[0];
-    assert_eq!(create_request(node, "pending", "timeout_ms=0").expect_json::<Receipt>(202).state, MessageState::Pending);
+    assert_eq!(
+        create_request(node, "pending", "timeout_ms=0").expect_json::<Receipt>(202).state,
+        MessageState::Pending
+    );
     node.stop();
     node.start();
     queue_update(node, "queued");

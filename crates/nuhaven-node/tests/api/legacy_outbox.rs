@@ -10,9 +10,7 @@ use serde_json::{Value, json};
 
 use crate::history::{Incarnation, append_records, write_deliveries};
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID};
-use crate::outbox::{
-    create_delete_request, get_entry, list_receipts, publish_text, read_sent_texts, wait_for_outcome,
-};
+use crate::outbox::{create_delete_request, get_entry, list_receipts, publish_text, read_sent_texts, wait_for_outcome};
 use crate::retries::prune_message;
 
 const HALF_SIZE: usize = 4096;

@@ -51,7 +51,8 @@ fn reply_with_a_timeout_of_zero_gets_its_id_and_seq() {
 fn link_that_no_member_knows_is_refused_long_before_the_timeout() {
     let network = Network::start(2, |_| {});
     let node = &network.nodes[0];
-    create_request(node, "detour", &format!("timeout_ms=3600000&link={UNKNOWN_ID}")).expect_problem(422, "unknown_link");
+    create_request(node, "detour", &format!("timeout_ms=3600000&link={UNKNOWN_ID}"))
+        .expect_problem(422, "unknown_link");
     assert_eq!(list_receipts(node), []);
 }
 

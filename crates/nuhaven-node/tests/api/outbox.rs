@@ -104,7 +104,6 @@ fn queued_updates_survive_a_restart_and_are_signed_in_order() {
     assert_eq!(node.get(&format!("/v1/messages/{}", second.id)).expect_json::<Delivery>(200).links, [saved.id]);
 }
 
-
 #[test]
 fn update_that_cannot_be_sent_says_so_and_blocks_no_other() {
     let mut network = start_recovering_node();
@@ -141,8 +140,6 @@ fn update_that_cannot_be_sent_says_so_and_blocks_no_other() {
     assert_eq!(list_receipts(node), []);
     assert_eq!(read_texts(node), ["intact", "broken"]);
 }
-
-
 
 #[test]
 fn pending_update_is_listed_read_and_cited() {

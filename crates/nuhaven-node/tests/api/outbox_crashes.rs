@@ -207,8 +207,6 @@ fn check_each_operation(fault: Fault) {
     assert!(run_count > 40, "only {run_count} runs were needed");
 }
 
-
-
 #[test]
 fn error_at_each_log_operation() {
     check_each_operation(Fault::LogError);

@@ -53,12 +53,6 @@ fn update_that_is_not_on_disk_is_not_reported_as_pending() {
     assert_eq!(list_receipts(node), [durable]);
 }
 
-
-
-
-
-
-
 #[test]
 fn failed_write_of_a_queued_update_is_a_storage_failure() {
     let mut network = start_recovering_node();
@@ -105,7 +99,6 @@ fn ready_node_does_not_deny_a_message_that_a_member_has_committed() {
     node.wait_for_status(&path, 503);
 }
 
-
 /// Deletes an update after a backup and before `later_texts`, and restores the backup.
 fn check_deleted_update_stays_unsent(later_texts: &[&str]) {
     let mut network = start_recovering_node();
@@ -127,8 +120,6 @@ fn check_deleted_update_stays_unsent(later_texts: &[&str]) {
 fn overtaken_update_is_not_sent_from_a_backup() {
     check_deleted_update_stays_unsent(&["open again"]);
 }
-
-
 
 #[test]
 fn deleted_update_is_not_sent_from_a_backup_if_nothing_was_published_since() {
@@ -220,7 +211,6 @@ fn publish_reports_a_revocation_during_its_wait_and_in_a_retry() {
     assert_eq!(retry.state, MessageState::Failed);
     assert_eq!(publisher.join().unwrap(), retry);
 }
-
 
 #[test]
 fn updates_that_differ_only_in_links_have_different_outbox_ids() {

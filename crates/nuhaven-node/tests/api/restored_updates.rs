@@ -36,11 +36,6 @@ fn interrupted_restore_sends_no_overtaken_update() {
     assert!(!sends_overtaken_update(3, 0));
 }
 
-
-
-
-
-
 /// Only node 0 holds its saved update, and a sector of that fails `failure_count` reads while a later update is pending.
 /// Returns whether node 1 gets the saved update before the later one.
 fn spreads_stranded_update(failure_count: u32) -> bool {
@@ -160,4 +155,3 @@ fn reply_to_a_lost_update_blocks_no_later_one() {
     let later_id = network.nodes[0].publish("later");
     assert_eq!(network.nodes[0].get("/v1/deliveries").read_ids(), [later_id]);
 }
-

@@ -67,8 +67,6 @@ fn retry_returns_its_update_after_the_outbox_id_that_it_cites_has_expired() {
     assert_retry_returns(node, &link, &reply_id);
 }
 
-
-
 /// Node 0 has saved an update and a reply, which were pending during a roster change, and has lost its disk. Returns the
 /// stopped network, and the receipts from before the change.
 fn create_lost_thread() -> (Network, [Receipt; 2]) {
@@ -137,4 +135,3 @@ fn retry_after_a_disk_loss_that_cites_a_pruned_alias_returns_its_update() {
     node.get(&format!("/v1/messages/{}", get_id(&reply))).expect_status(200);
     assert_eq!(publish_reply(node, &get_id(&alias)), get_id(&reply));
 }
-

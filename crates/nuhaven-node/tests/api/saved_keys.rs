@@ -230,7 +230,6 @@ fn queued_retry_is_not_sent_after_a_recovery_that_outlasts_its_fetched_key() {
     assert_eq!(texts, ["closed", "damaged payload", "before", "after", "last"]);
 }
 
-
 /// Without `is_stopped`, the backup is a snapshot, and the later messages continue its incarnation.
 fn assert_restore_revives_no_key(is_stopped: bool) {
     const MAX_AGE: Duration = Duration::from_secs(20);
@@ -434,11 +433,6 @@ fn first_id_leads_to_an_update_that_was_signed_a_hundred_times() {
     assert_eq!(get_entry(&network.nodes[0], &get_id(&copies[0])).receipt.id, get_id(&copies[99]));
 }
 
-
-
-
-
-
 #[test]
 fn node_publishes_after_it_has_fetched_more_expired_keys_than_fit_their_share() {
     let mut network = create_network();
@@ -448,9 +442,6 @@ fn node_publishes_after_it_has_fetched_more_expired_keys_than_fit_their_share() 
     recover_messages(&mut network, &messages);
     save_text(&network.nodes[0], "closed");
 }
-
-
-
 
 /// The fetched key is valid when another update is queued, and has expired at the restart.
 #[test]

@@ -18,7 +18,11 @@
 //! ids. A start with `max_size_mib = 1` pruned the first segment, and only node 1 closed another segment afterwards.
 //! `release-0.5.0` and `release-0.6.0` were made in the same way, and neither node has a closed segment.
 
-use std::{collections::BTreeMap, fs, path::{Path, PathBuf}};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use nuhaven_client::types::{Delivery, LogEnd, MessageState, Receipt};
 use nuhaven_node::files::read_roster;
@@ -38,7 +42,8 @@ fn load_network(fixture: &Path) -> Network {
     // Opening a data directory locks it, also for reading.
     static DIRECTORY_LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
     let _guard = DIRECTORY_LOCK.lock().unwrap();
-    let network = Network::create(2, |_| {});
+    // The result must not depend on the age of the fixture.
+    let network = Network::create(2, |node| node.config.retention.max_age_hours = 50.0 * 365.0 * 24.0);
     fs::copy(fixture.join("roster.bin"), &network.nodes[0].config.roster_file).unwrap();
     for (index, node) in network.nodes.iter().enumerate() {
         let directory = fixture.join(format!("node-{index}/data"));
@@ -72,7 +77,6 @@ fn create_next_roster(network: &Network, fixture: &Path) -> Vec<u8> {
     draft.build().unwrap().sign(&AuthorityKey::from_file_text(&key_text).unwrap()).unwrap().encode().to_vec()
 }
 
-
 fn read_json<T: DeserializeOwned>(path: &Path) -> T {
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
@@ -80,6 +84,7 @@ fn read_json<T: DeserializeOwned>(path: &Path) -> T {
 #[test]
 fn data_directory_of_release_0_1_0_opens_whole() {
     let fixture = &get_fixture("0.1.0");
+    nuhaven_node::Config::load(&fixture.join("node-0/nuhaven.toml")).unwrap();
     let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
     let mut network = load_network(fixture);
     let roster = create_next_roster(&network, fixture);
@@ -138,11 +143,6 @@ fn data_directory_of_release_0_2_0_opens_whole() {
     assert_eq!(record.links, [get_entry(node, &receipts["pending"].id).receipt.id]);
     assert_eq!(list_receipts(node).len(), 1);
 }
-
-
-
-
-
 
 #[test]
 fn data_directory_of_release_0_3_0_opens_whole() {
