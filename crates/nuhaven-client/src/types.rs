@@ -63,7 +63,7 @@ pub enum MessageState {
 pub struct Receipt {
     /// The message id, or `outbox_id` until the update is signed.
     pub id: String,
-    /// Names the update at this node only, and stays the same when the update is signed or signed again.
+    /// Names the update at this node only, and stays the same when the update is signed.
     #[serde(default)]
     pub outbox_id: String,
     pub sender: String,
@@ -75,7 +75,7 @@ pub struct Receipt {
     /// Present in state `failed`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
-    /// Present while the node is recovering. `state` then describes only its disk, and the update may be saved already.
+    /// Present until the node knows what its member has published. `state` then describes only its disk, and the update may be saved already.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub provisional: bool,
 }

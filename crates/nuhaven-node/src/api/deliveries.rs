@@ -120,11 +120,15 @@ pub async fn list_replies(
     query.reject_unknown()?;
     let (mut start, end) = (parse_start(&api.reader, &headers, after, &mut options)?, api.reader.get_end_cursor());
     let (found, reader) = (find_message(&api, id, false).await, api.reader.clone());
-    let message_id = if let Ok(Found::Delivered(_, delivery)) = &found { delivery.header.origin().id } else { id };
+    let message_id = match &found {
+        Ok(Found::Delivered(_, delivery)) => delivery.header.origin().id,
+        Ok(Found::Pruned(message_id)) => *message_id,
+        _ => id,
+    };
     let cited_ids = api.handle.read_log(move || list_copy_ids(&reader, message_id)).await?;
     options.filter = Some(Arc::new(Filter { cited_ids, ..Filter::default() }));
     match found {
-        Ok(Found::Delivered(..)) => {}
+        Ok(Found::Delivered(..) | Found::Pruned(_)) => {}
         Ok(Found::Unsaved(..)) => start = end,
         // The replies to a pruned message may be retained.
         Err(error) => {
