@@ -116,6 +116,7 @@ impl From<&EntryBody> for SlotRange {
 pub struct Record {
     pub cursor: Cursor,
     pub slots: SlotRange,
+    pub is_gap: bool,
     pub is_renumbered: bool,
     /// In a shared chunk, the entry without its payload, to which each stream applies its own filter.
     body: Option<Box<EntryBody>>,
@@ -188,8 +189,9 @@ impl Chunk {
                     })?;
                 }
             }
+            let is_gap = matches!(body, EntryBody::Gap(_));
             let body = is_shared.then(|| Box::new(detach_body(body)));
-            records.push(Record { cursor, slots, is_renumbered, body, byte_range: start..output.len() });
+            records.push(Record { cursor, slots, is_gap, is_renumbered, body, byte_range: start..output.len() });
         }
         Ok(Self { format, start_position: range.start.position(), end, records, bytes: output.into() })
     }

@@ -391,11 +391,12 @@ impl DeliveryStream {
 
     fn update_seen_set(&mut self, reader: &Reader, expired_sender: Option<MemberId>) -> Result<(), StreamError> {
         let is_expired = |sender| Some(sender) == expired_sender;
-        if self.seen.has_unresolved_entries() {
+        let unresolved_count = self.seen.count_unresolved_senders();
+        if unresolved_count > 0 {
             self.seen.resolve_entries(reader, is_expired, |sender| self.options.selects_sender(sender))?;
         }
         // A resolved mark may cover most of the log. Only the pruned entries before `cursor` count as passed.
-        if self.blocked.is_some()
+        if self.seen.count_unresolved_senders() < unresolved_count
             && let (oldest_cursor, pruned_slots) = reader.get_pruned_frontier()
             && oldest_cursor.position() <= self.cursor.position()
             && let Ok(cursor) = reader.find_resume_cursor(&[self.seen.list_slots(), pruned_slots].concat())
@@ -483,6 +484,7 @@ impl DeliveryStream {
         let (mut copied, mut range) = (Vec::new(), 0..0);
         for record in chunk.get_records(self.cursor..end) {
             let slots = self.seen.find_unseen(record.slots).filter(|_| record.matches(self.options.filter.as_deref()));
+            let slots = slots.filter(|slots| !(record.is_gap && self.seen.covers_gap(slots.last)));
             if self.options.limit == 0 || slots.is_some_and(|slots| self.seen.is_unresolved(slots.last)) {
                 end = self.cursor;
                 break;

@@ -24,6 +24,8 @@ pub struct SeenSet {
     delivered_end: u64,
     /// By sender, the highest entry that is not resolved. Nothing is known about the lower chains.
     unresolved_ends: BTreeMap<MemberId, Slot>,
+    /// By sender, the highest chain at which the ancestry of a mark ends early. The mark covers all gaps below it.
+    gap_ends: BTreeMap<MemberId, Slot>,
     accept_gap: bool,
 }
 
@@ -61,7 +63,7 @@ impl SeenSet {
     }
 
     pub fn get_memory_size(&self) -> usize {
-        size_of_val(&self.entries[..])
+        size_of_val(&self.entries[..]) + (self.unresolved_ends.len() + self.gap_ends.len()) * size_of::<Slot>()
     }
 
     pub fn list_slots(&self) -> Vec<Slot> {
@@ -78,8 +80,13 @@ impl SeenSet {
         (next_index <= last.index()).then_some(SlotRange { first_index: first_index.max(next_index), last })
     }
 
-    pub fn has_unresolved_entries(&self) -> bool {
-        !self.unresolved_ends.is_empty()
+    /// Whether a mark covers the gap that ends at `last`. A recovering node may record it after the marked chain.
+    pub fn covers_gap(&self, last: Slot) -> bool {
+        self.gap_ends.get(&last.sender).is_some_and(|end| last < *end)
+    }
+
+    pub fn count_unresolved_senders(&self) -> usize {
+        self.unresolved_ends.len()
     }
 
     /// Whether an entry that the node cannot resolve yet may cover `slot`.
@@ -131,6 +138,9 @@ impl SeenSet {
             let sender = unknown_chain.sender;
             let pruned_slots = get_range(&pruned_slots, *Slot::range_of(sender).start()..unknown_chain);
             assumed_slots.extend_from_slice(pruned_slots);
+            if is_final && !self.covers_gap(unknown_chain) {
+                self.gap_ends.insert(sender, unknown_chain);
+            }
             for chain in Chains::read(reader, sender).list_before(unknown_chain).iter().filter(|_| is_final) {
                 let is_unseen = !self.contains(chain.last) && !contains_slot(pruned_slots, chain.last);
                 if is_unseen && !self.accept_gap && is_selected(sender) && has_records(reader, chain)? {

@@ -321,6 +321,24 @@ fn mark_above_a_gap_is_refused_only_for_retained_records() {
 }
 
 #[test]
+fn mark_covers_the_gaps_of_a_recovering_node_in_either_order() {
+    let mut sender = Sender::new();
+    let messages = sender.sign_chains(3);
+    for gap_indexes in [[1, 3, 4], [4, 3, 1], [3, 4, 1]] {
+        let (mut log, mut checkpoint) = (Log::new(&sender, &[]), read_checkpoint(&sender, &messages[..5]));
+        let mut stream = log.open_stream(&checkpoint, StreamOptions { follow: true, ..create_options() }).unwrap();
+        let mut lines = Vec::new();
+        for index in gap_indexes {
+            log.skip_messages(&messages[index]);
+            lines.extend(log.read_lines(&mut stream, Duration::from_secs(5)).unwrap());
+        }
+        log.deliver_messages(&messages[5..]);
+        lines.extend(log.read_lines(&mut stream, Duration::from_secs(5)).unwrap());
+        assert_eq!(apply_lines(&mut checkpoint, lines), list_ids(&messages[5..]), "{gap_indexes:?}");
+    }
+}
+
+#[test]
 fn mark_covers_pruned_chains_but_no_pruned_successor() {
     let mut sender = Sender::new();
     let messages = sender.sign_chains(3);
