@@ -57,10 +57,8 @@ pub enum EntryKind {
     Sender = 0,
     /// An update in the outbox. Its blob is the payload.
     Update = 1,
-    /// A blob with a second copy of that payload.
-    Mirror = 2,
     /// This node's promise to one member.
-    Promise = 3,
+    Promise = 2,
 }
 
 impl EntryKind {

@@ -228,9 +228,6 @@ impl Engine {
             && self.liveness.voting_count() >= self.get_required_voter_count()
             && self.has_own_deliveries();
         self.run_publisher(|publisher, context| publisher.maintain_phase(context, is_quorum_voting));
-        if !self.durability.is_congested() {
-            self.publisher.write_mirrors(self.durability.log(), self.now.monotonic);
-        }
         self.retry_own_messages(queues);
     }
 

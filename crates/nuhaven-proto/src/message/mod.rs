@@ -39,8 +39,6 @@ mod attributes;
 mod draft;
 mod outbox_id;
 
-use std::ops::Range;
-
 pub use attributes::{Attributes, MAX_ATTRIBUTES_SIZE};
 use bytes::Bytes;
 pub use draft::{CarrierDraft, Content, Draft, Prior};
@@ -291,47 +289,9 @@ impl Header {
         str::from_utf8(self.get_original().content_type()).expect("decode accepts only ASCII content types")
     }
 
-    /// The copies of an update have equal digests, and so has a later update that repeats its expired key and content.
-    /// `link_ids` has the id of the first copy of each link, because copies of a reply may cite different copies of an update.
+    /// Hashes the key and the content, with `link_ids` as the links. The copies of an update of format 1 have equal digests.
     pub fn compute_update_digest(&self, link_ids: impl IntoIterator<Item = MessageId>) -> UpdateDigest {
         compute_update_digest(self.key_hash(), self.payload_hash(), self.content_type(), link_ids)
-    }
-
-    /// Returns the update digest with default link ids, which is equal for all copies of a reply whatever they cite.
-    pub fn compute_unlinked_digest(&self) -> UpdateDigest {
-        self.compute_update_digest(self.links().map(|_| MessageId::default()))
-    }
-
-    /// Hashes `id`, the update digest with the signed links, and the interval of `timestamp_micros`.
-    pub fn compute_tip_digest(&self, id: MessageId, timestamp_micros: u64) -> UpdateDigest {
-        let digest = self.compute_update_digest(self.links().map(|link| link.id));
-        blake3::keyed_hash(&id.0, &bind_timestamp(digest, timestamp_micros)).into()
-    }
-
-    /// Returns the bounds of the timestamp of a message that its sender has signed again as this one, or from this one.
-    pub fn get_copy_timestamps(&self) -> [u64; 2] {
-        let micros = self.timestamp_micros();
-        [micros.saturating_sub(MAX_COPY_OFFSET_MICROS), micros.saturating_add(MAX_COPY_OFFSET_MICROS)]
-    }
-
-    /// Returns whether `original` is this message in another slot, with `prev` and one of `timestamps_micros`. It hashes
-    /// the header once for each timestamp.
-    pub fn is_repetition_of(
-        &self,
-        original: MessageRef,
-        prev: Option<MessageRef>,
-        mut timestamps_micros: Range<u64>,
-    ) -> bool {
-        let mut bytes = self.bytes[..SLOT_OFFSET].to_vec();
-        write_slot(&mut bytes, original.slot);
-        bytes.extend_from_slice(&self.bytes[TIMESTAMP_OFFSET..FORMAT_1_FIXED_SIZE]);
-        bytes[COUNTS_OFFSET] = prev.is_some().into();
-        prev.into_iter().chain(self.links()).for_each(|reference| write_reference(&mut bytes, reference));
-        bytes.extend_from_slice(self.content_type().as_bytes());
-        timestamps_micros.any(|micros| {
-            bytes[TIMESTAMP_OFFSET..KEY_HASH_OFFSET].copy_from_slice(&micros.to_le_bytes());
-            compute_id(&bytes) == original.id
-        })
     }
 
     #[inline]
@@ -574,17 +534,6 @@ pub fn compute_update_digest(
 ) -> UpdateDigest {
     let fields = (key_hash, payload_hash, content_type, Vec::from_iter(link_ids));
     blake3::hash(&postcard::to_allocvec(&fields).expect("every length is known")).into()
-}
-
-/// Hashes `digest` with the interval of `timestamp_micros`. [`Header::get_copy_timestamps`] lie in adjacent intervals.
-pub fn bind_timestamp(digest: UpdateDigest, timestamp_micros: u64) -> UpdateDigest {
-    blake3::keyed_hash(&digest, &(timestamp_micros / (2 * MAX_COPY_OFFSET_MICROS)).to_le_bytes()).into()
-}
-
-/// Identifies an update and the messages that sign it again, by the fields that the log keeps apart from its header.
-pub fn compute_fallback_digest(key_hash: KeyHash, payload_size: usize, timestamp_micros: u64) -> UpdateDigest {
-    let digest = blake3::hash(&[&key_hash.0[..], &(payload_size as u64).to_le_bytes()].concat());
-    bind_timestamp(digest.into(), timestamp_micros)
 }
 
 fn compute_id(signed_header: &[u8]) -> MessageId {

@@ -30,7 +30,7 @@ use std::time::Duration;
 use api::{FailureCause, PublishError, UpdateState, UpdateStatus};
 use flight::Flight;
 pub use legacy::import_earlier_id;
-use outbox::{Number, Outbox, Times};
+use outbox::{Number, Outbox};
 use phases::{Phase, Stall};
 use rand_chacha::ChaCha12Rng;
 pub use requests::Checked;
@@ -118,7 +118,9 @@ pub struct Publisher {
     maintained_at: Duration,
     stall: Stall,
     /// The last delivery of an own slot.
-    delivered_at: Times,
+    delivered_at: Duration,
+    /// The same on the voting clock.
+    delivered_at_voting: Duration,
     limited_until: Duration,
     overload_bucket: Bucket,
 
@@ -156,7 +158,8 @@ impl Publisher {
             voting_time: Duration::ZERO,
             maintained_at: now,
             stall: Stall::default(),
-            delivered_at: Times::default(),
+            delivered_at: now,
+            delivered_at_voting: Duration::ZERO,
             limited_until: Duration::ZERO,
             overload_bucket: Bucket::default(),
             events: Vec::new(),
@@ -253,7 +256,7 @@ impl Publisher {
     /// Returns the id of the oldest unsaved update if a quorum has voted for [`VOTE_TIMEOUT`] without an own delivery.
     pub fn find_stalled(&self) -> Option<MessageId> {
         let oldest = self.outbox.get_oldest_unsaved()?;
-        let since = oldest.accepted_at.unwrap_or_default().voting.max(self.delivered_at.voting);
+        let since = oldest.accepted_at.unwrap_or_default().max(self.delivered_at_voting);
         let id = oldest.reference().map_or(oldest.outbox_id().to_id(), |original| original.id);
         (self.voting_time >= since + VOTE_TIMEOUT).then_some(id)
     }
@@ -261,7 +264,7 @@ impl Publisher {
     /// Returns the first undelivered slot if it is overdue.
     pub fn find_overdue(&self, now: Duration) -> Option<MessageRef> {
         let (oldest, sent_at) = self.flight.get_oldest()?;
-        (now >= sent_at.max(self.delivered_at.monotonic) + OVERDUE_TIMEOUT).then_some(oldest)
+        (now >= sent_at.max(self.delivered_at) + OVERDUE_TIMEOUT).then_some(oldest)
     }
 
     /// Returns whether members may refuse this node's slots because they have promised a higher term.
@@ -295,10 +298,6 @@ impl Publisher {
         selected.filter_map(|(number, _)| self.outbox.read_original(log, number)).collect()
     }
 
-    pub fn write_mirrors(&mut self, log: &mut Log, now: Duration) {
-        self.outbox.write_mirrors(log, now, self.delivered_at.monotonic);
-    }
-
     /// The base is confirmed by the sample of one roster version.
     pub fn handle_roster_change(&mut self, context: &mut Context<'_>) {
         self.is_base_confirmed = false;
@@ -308,7 +307,7 @@ impl Publisher {
     /// Records the delivery of an own slot. It must precede that record in the log.
     pub fn handle_delivery(&mut self, context: &mut Context<'_>, header: &Header) {
         let (now, origin) = (context.now.monotonic, header.origin());
-        self.delivered_at = self.get_times(now);
+        (self.delivered_at, self.delivered_at_voting) = (now, self.voting_time);
         match self.outbox.find_by_id(origin.id) {
             Some(number) => self.save_update(context, number),
             None if Some(origin.slot.seq) <= self.state.base.update.map(|update| update.slot.seq)
@@ -410,10 +409,6 @@ impl Publisher {
 
     fn has_own_key(&self, context: &Context<'_>, slot: Slot) -> bool {
         context.rosters.get_signing_key(slot) == Some(self.public_keys.signing)
-    }
-
-    fn get_times(&self, now: Duration) -> Times {
-        Times { monotonic: now, voting: self.voting_time }
     }
 
     /// Returns the batch that makes the state durable.

@@ -16,10 +16,6 @@ use crate::recorded::RecordedUpdates;
 use crate::storage::{Record, Recovered};
 use crate::types::{KeyHash, MessageRef, Seq};
 
-/// An update that is unsaved for this long may have reached no peer, so the log gets a second copy of its payload.
-const MIRROR_DELAY: Duration = Duration::from_secs(2);
-const MAX_MIRRORS_PER_PASS: usize = 64;
-
 /// The number of an update, which ascends in the order of acceptance.
 pub type Number = u64;
 
@@ -59,32 +55,14 @@ pub struct Update {
     /// The batch that makes its state durable.
     #[serde(skip)]
     pub batch: u64,
-    /// `None` if an earlier process has accepted it.
+    /// On the voting clock. `None` if an earlier process has accepted it.
     #[serde(skip)]
-    pub accepted_at: Option<Times>,
-    #[serde(skip)]
-    has_mirror: bool,
-}
-
-/// A reading of the monotonic clock, and of the time for which a quorum has voted.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Times {
-    pub monotonic: Duration,
-    pub voting: Duration,
+    pub accepted_at: Option<Duration>,
 }
 
 impl Update {
     pub fn new(body: Body, is_from_client: bool) -> Self {
-        Self {
-            body,
-            failure: None,
-            is_from_client,
-            is_overtaken: false,
-            is_saved: false,
-            batch: 0,
-            accepted_at: None,
-            has_mirror: false,
-        }
+        Self { body, failure: None, is_from_client, is_overtaken: false, is_saved: false, batch: 0, accepted_at: None }
     }
 
     pub fn header(&self) -> Option<&Header> {
@@ -142,8 +120,6 @@ pub struct Outbox {
     /// The queued and pending updates, and the size of their payloads.
     unsaved: BTreeSet<Number>,
     unsaved_bytes: usize,
-    /// The unsaved updates below this have a mirror.
-    next_mirror_number: Number,
 }
 
 impl Outbox {
@@ -154,12 +130,8 @@ impl Outbox {
             update.is_saved = update.reference().is_some_and(|reference| recorded.is_below_end(reference.slot));
             outbox.index_update(number, update);
         }
-        for &key in &recovered.blob_keys {
-            match outbox.updates.get_mut(&key.number) {
-                Some(update) => update.has_mirror |= key == EntryKind::Mirror.to_key(key.number),
-                None => log.append(Record::Blob(key, None)),
-            }
-        }
+        let orphans = recovered.blob_keys.iter().filter(|key| !outbox.updates.contains_key(&key.number));
+        orphans.for_each(|&key| log.append(Record::Blob(key, None)));
         outbox
     }
 
@@ -241,9 +213,6 @@ impl Outbox {
         let update = self.unindex_update(number);
         log.append(Record::Entry(EntryKind::Update.to_key(number), None));
         log.append(Record::Blob(EntryKind::Update.to_key(number), None));
-        if update.has_mirror {
-            log.append(Record::Blob(EntryKind::Mirror.to_key(number), None));
-        }
         update
     }
 
@@ -251,34 +220,12 @@ impl Outbox {
     pub fn read_payload(&self, log: &mut Log, number: Number) -> Option<Bytes> {
         let update = self.get(number);
         (log.storage.read_blob(EntryKind::Update.to_key(number)))
-            .or_else(|| log.storage.read_blob(EntryKind::Mirror.to_key(number)))
             .or_else(|| Some(log.storage.read_message(update.reference()?)?.payload()))
     }
 
     pub fn read_original(&self, log: &mut Log, number: Number) -> Option<Message> {
         let header = self.get(number).header()?;
         Message::decode([&header.bytes()[..], &self.read_payload(log, number)?].concat().into()).ok()
-    }
-
-    /// Writes a second copy of the payloads that have waited for [`MIRROR_DELAY`]. `saved_at` is the time of the last
-    /// delivery, which shows that the outbox is merely long.
-    pub fn write_mirrors(&mut self, log: &mut Log, now: Duration, saved_at: Duration) {
-        if now < saved_at + MIRROR_DELAY {
-            return;
-        }
-        for number in Vec::from_iter(self.unsaved.range(self.next_mirror_number..).copied().take(MAX_MIRRORS_PER_PASS))
-        {
-            let update = self.get(number);
-            if update.accepted_at.is_some_and(|accepted_at| now < accepted_at.monotonic + MIRROR_DELAY) {
-                return;
-            }
-            if let Some(payload) = (!update.has_mirror).then(|| self.read_payload(log, number)).flatten() {
-                log.append(Record::Blob(EntryKind::Mirror.to_key(number), Some(&payload)));
-                log.request_sync();
-                self.updates.entry(number).and_modify(|update| update.has_mirror = true);
-            }
-            self.next_mirror_number = number + 1;
-        }
     }
 
     fn index_update(&mut self, number: Number, update: Update) {

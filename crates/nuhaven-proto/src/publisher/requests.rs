@@ -91,7 +91,7 @@ impl Publisher {
             None => Body::Unsigned(request),
         };
         let mut update = Update::new(body, true);
-        update.accepted_at = Some(self.get_times(context.now.monotonic));
+        update.accepted_at = Some(self.voting_time);
         let number = self.outbox.insert(context.log, update, Some(&payload));
         self.remove_failed(context.log, key_hash);
         Ok(self.get_status(number))

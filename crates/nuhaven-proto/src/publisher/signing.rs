@@ -70,7 +70,7 @@ impl Publisher {
                 // It may name an update that this node has yet to get back from its peers.
                 Some(_) if !self.is_history_known => return,
                 Some(id) => Err(FailureCause::UnknownLink(id)),
-                None => self.poll_links(context, &request, Some(accepted_at.unwrap_or_default().voting)),
+                None => self.poll_links(context, &request, Some(accepted_at.unwrap_or_default())),
             };
             let payload = |links| self.outbox.read_payload(context.log, number).map(|payload| (links, payload));
             match links.transpose().map(|links| links.map(payload)) {

@@ -135,12 +135,6 @@ impl Subscriptions {
             .map_or((false, false), |subscription| (subscription.position.number > 0, subscription.has_merged_votes))
     }
 
-    /// Returns whether this node has applied every frame that it knows the voter to have sent.
-    pub fn is_current(&self, voter: Voter) -> bool {
-        let subscription = self.subscriptions.get(usize::from(voter.number)).filter(|_| self.is_expected(voter));
-        subscription.is_some_and(|subscription| subscription.position.number > 0 && !subscription.is_behind)
-    }
-
     /// Returns the highest [`Frame::delivered_count`] that so many voters have sent that one of them is honest.
     /// A voting node needs a quorum instead, or attackers that favor a few honest nodes would stop the votes of all others.
     pub fn get_reported_count(&self, samples: &Samples) -> u64 {
