@@ -41,6 +41,7 @@ first start and after the loss of both markers. A file without that line and wit
 - A token is checked only at the start of a request, and a stream lasts for days. The reload therefore closes the connections of changed tokens. A token keeps its index only if it is unchanged.
 - A start accepts an expired certificate, because the node's votes matter to all members and its API only to one. A reload refuses it, because there the old one still works.
 - The node cannot know its clients' roots or URL. A failed verification is thus a warning in `config check`, and stops a reload only if the old chain passes it.
+- The expiry metric is absent without TLS. It was first infinite there, which Prometheus read correctly, but the sum in the harness overflowed.
 - The signal handler is installed before the log opens, which can take long.
 
 ## Closed connections (F6, F12)

@@ -64,9 +64,14 @@ pub fn encode_metrics(api: &Api, snapshot: &Snapshot, status: &Status) -> String
     registry.register("http_responses", "HTTP responses", responses.clone());
     registry.register("publish_duration_seconds", "Time until a publish is answered", publish_duration.clone());
     register_gauges(registry, &[("open_streams", "Open delivery streams", api.streams.count_open() as u64)]);
-    let expiry_time = api.server.get_identity().map_or(f64::INFINITY, |identity| identity.not_after.as_second() as f64);
-    let help = "Unix time at which the API's certificate chain expires; infinite without TLS";
-    registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(expiry_time));
+    if let Some(identity) = api.server.get_identity() {
+        let help = "Unix time at which the API's certificate chain expires";
+        registry.register(
+            "certificate_expiry_timestamp_seconds",
+            help,
+            ConstGauge::new(identity.not_after.as_second()),
+        );
+    }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &root).expect("writing to a String cannot fail");
     text

@@ -76,6 +76,8 @@ fn api_is_served_over_tls() {
     let node = &network.nodes[0];
     let id = node.publish([1; 65_536]);
     assert_eq!(node.get("/v1/deliveries").read_ids(), [id]);
+    let metrics = node.get("/metrics").expect_status(200).text().unwrap();
+    assert!(list_missing_alert_metrics(&metrics, true).iter().all(|name| *name == "nuhaven_problem"), "{metrics}");
     assert!(node.client.get(format!("http://{}/livez", node.config.api.listen)).send().is_err());
 }
 
@@ -99,7 +101,7 @@ fn applied_roster_spreads_and_revokes() {
     }
     network.nodes[5].post("/v1/messages").expect_problem(403, "revoked");
     assert_eq!(
-        list_missing_alert_metrics(&network.nodes[5].get("/metrics").expect_status(200).text().unwrap()),
+        list_missing_alert_metrics(&network.nodes[5].get("/metrics").expect_status(200).text().unwrap(), false),
         [""; 0]
     );
     network.nodes[3].wait_for_delivery(&node.publish("after the revocation"));
@@ -119,13 +121,14 @@ fn status_peers_and_metrics_describe_the_node() {
     for expected in [r#"nuhaven_state{state="ready"} 1"#, "nuhaven_engine_delivered_payload_bytes_total 5"] {
         assert!(metrics.lines().any(|line| line == expected), "{metrics}");
     }
-    assert!(list_missing_alert_metrics(&metrics).iter().all(|name| *name == "nuhaven_problem"), "{metrics}");
+    assert!(list_missing_alert_metrics(&metrics, false).iter().all(|name| *name == "nuhaven_problem"), "{metrics}");
 }
 
-fn list_missing_alert_metrics(metrics: &str) -> Vec<&'static str> {
+fn list_missing_alert_metrics(metrics: &str, has_tls: bool) -> Vec<&'static str> {
     let rules = include_str!("../../../../packaging/alerts.yml");
     let words = rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     let names = words.filter(|word| word.starts_with("nuhaven_") || word.starts_with("process_"));
+    let names = names.filter(|name| has_tls || !name.starts_with("nuhaven_certificate_"));
     names.filter(|name| !metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name))).collect()
 }
 
