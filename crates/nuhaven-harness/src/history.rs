@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+use nuhaven_client::types::Delivery;
 use nuhaven_oracle::{Id, Log, Marks, Message, Roster};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::storage::{DeliveryNotes, Gap};
-use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
+use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
 
-use crate::scenario::parse_content_type;
+use crate::scenario::{format_node_name, parse_content_type};
 
 /// A message that a client has read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +30,7 @@ impl From<&Message> for DeliveredMessage {
     fn from(message: &Message) -> Self {
         Self {
             id: MessageId(message.id.0),
-            slot: get_reference(message).slot,
+            slot: Slot { sender: MemberId(message.sender as u16), seq: Seq(message.origin_seq.0) },
             prev: message.prev.map(|id| MessageId(id.0)),
             links: message.links.iter().map(|id| MessageId(id.0)).collect(),
             timestamp_micros: message.timestamp_micros,
@@ -36,11 +39,7 @@ impl From<&Message> for DeliveredMessage {
     }
 }
 
-pub fn get_reference(message: &Message) -> MessageRef {
-    let slot = Slot { sender: MemberId(message.sender as u16), seq: Seq(message.origin_seq.0) };
-    MessageRef { slot, id: MessageId(message.id.0) }
-}
-
+/// `header` is that of an original.
 pub fn convert_header(header: &Header) -> Message {
     let mut links: Vec<_> = header.links().map(|link| Id(link.id.0)).collect();
     links.sort_unstable();
@@ -49,7 +48,7 @@ pub fn convert_header(header: &Header) -> Message {
         id: Id(header.id().0),
         sender: header.slot().sender.index(),
         origin_seq: nuhaven_oracle::Seq(header.slot().seq.0),
-        prev: header.prev().map(|prev| Id(prev.id.0)),
+        prev: header.prior().map(|prev| Id(prev.id.0)),
         links,
         timestamp_micros: nuhaven_client::convert_timestamp(header.timestamp_micros()).as_microsecond() as u64,
         size: header.payload_size() as u32,
@@ -58,14 +57,49 @@ pub fn convert_header(header: &Header) -> Message {
     }
 }
 
+/// `header` is that of the delivered slot.
 pub fn convert_notes(header: &Header, notes: &DeliveryNotes) -> Marks {
     let unverified = header.links().enumerate().filter(|(index, _)| notes.unverified_links >> index & 1 == 1);
     Marks {
         is_late: notes.is_late,
         is_alias: notes.duplicate_of.is_some(),
-        renumbered_seq: None,
+        renumbered_seq: header.is_renumbered().then(|| nuhaven_oracle::Seq(header.slot().seq.0)),
         unverified_links: unverified.map(|(_, link)| Id(link.id.0)).collect(),
     }
+}
+
+pub fn parse_id(text: impl AsRef<str>) -> Result<Id> {
+    hex::FromHex::from_hex(text.as_ref()).map(Id).with_context(|| format!("invalid message id {:?}", text.as_ref()))
+}
+
+pub fn convert_delivery(delivery: &Delivery) -> Result<(Message, Marks)> {
+    let Delivery { sender, sender_id, .. } = delivery;
+    ensure!(*sender == format_node_name((*sender_id).into()), "sender {sender:?} is not member {sender_id}");
+    let links = delivery.links.iter().chain(&delivery.unverified_links);
+    let mut links = links.map(parse_id).collect::<Result<Vec<_>>>()?;
+    links.sort_unstable();
+    links.dedup();
+    let message = Message {
+        id: parse_id(&delivery.id)?,
+        sender: (*sender_id).into(),
+        origin_seq: nuhaven_oracle::Seq(delivery.get_origin_seq()),
+        prev: delivery.prev.as_ref().map(parse_id).transpose()?,
+        links,
+        timestamp_micros: delivery.timestamp.parse::<Timestamp>()?.as_microsecond().try_into()?,
+        size: delivery.size.try_into()?,
+        update: parse_content_type(&delivery.content_type),
+        signature: hex::FromHex::from_hex(&delivery.signature)?,
+    };
+    // A client that ignores `unverified_links` takes the ids under `links` for checked.
+    let unverified_links = delivery.unverified_links.iter().filter(|id| !delivery.links.contains(id));
+    let unverified_links = unverified_links.map(parse_id).collect::<Result<_>>()?;
+    let marks = Marks {
+        is_late: delivery.late,
+        is_alias: delivery.duplicate_of.is_some(),
+        renumbered_seq: delivery.origin_seq.map(|_| nuhaven_oracle::Seq(delivery.seq)),
+        unverified_links,
+    };
+    Ok((message, marks))
 }
 
 pub fn convert_roster(roster: &nuhaven_proto::roster::Roster) -> Roster {

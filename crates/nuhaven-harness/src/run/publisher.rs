@@ -9,9 +9,9 @@ use nuhaven_oracle::{Exchange, Failure, Response};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use super::records::parse_id;
 use super::state::{Host, Node};
 use crate::checker::Promise;
+use crate::history::parse_id;
 use crate::scenario::format_content_type;
 
 /// Connections that wait for a 201, per host and per node. They bound the file descriptors in use.

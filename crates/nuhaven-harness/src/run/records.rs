@@ -4,15 +4,16 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use jiff::Timestamp;
 use memchr::{memchr, memmem::Finder};
 use nuhaven_client::types::Delivery;
-use nuhaven_oracle::{Catalog, Id, Marks, Message, Seq};
+use nuhaven_oracle::{Catalog, Marks, Message};
 use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::scenario::{Scenario, format_node_name, parse_content_type};
+use crate::history::convert_delivery;
+use crate::scenario::Scenario;
 
 const CURSOR_PREFIX: &[u8] = br#"{"cursor":""#;
 // JSON escapes every quote inside a string, so these patterns match only field names.
@@ -90,40 +91,6 @@ impl RecordCache {
         let (size, publication) = (message.size, message.update.filter(is_own));
         Record { version: self.catalog.lock().intern(message), size, publication }
     }
-}
-
-pub(super) fn parse_id(text: impl AsRef<str>) -> Result<Id> {
-    hex::FromHex::from_hex(text.as_ref()).map(Id).with_context(|| format!("invalid message id {:?}", text.as_ref()))
-}
-
-fn convert_delivery(delivery: &Delivery) -> Result<(Message, Marks)> {
-    let Delivery { sender, sender_id, .. } = delivery;
-    ensure!(*sender == format_node_name((*sender_id).into()), "sender {sender:?} is not member {sender_id}");
-    let links = delivery.links.iter().chain(&delivery.unverified_links);
-    let mut links = links.map(parse_id).collect::<Result<Vec<_>>>()?;
-    links.sort_unstable();
-    links.dedup();
-    let message = Message {
-        id: parse_id(&delivery.id)?,
-        sender: (*sender_id).into(),
-        origin_seq: Seq(delivery.seq),
-        prev: delivery.prev.as_ref().map(parse_id).transpose()?,
-        links,
-        timestamp_micros: delivery.timestamp.parse::<Timestamp>()?.as_microsecond().try_into()?,
-        size: delivery.size.try_into()?,
-        update: parse_content_type(&delivery.content_type),
-        signature: hex::FromHex::from_hex(&delivery.signature)?,
-    };
-    // A client that ignores `unverified_links` takes the ids under `links` for checked.
-    let unverified_links = delivery.unverified_links.iter().filter(|id| !delivery.links.contains(id));
-    let unverified_links = unverified_links.map(parse_id).collect::<Result<_>>()?;
-    let marks = Marks {
-        is_late: delivery.late,
-        is_alias: delivery.duplicate_of.is_some(),
-        renumbered_seq: None,
-        unverified_links,
-    };
-    Ok((message, marks))
 }
 
 #[cfg(test)]

@@ -107,7 +107,7 @@ pub(super) async fn observe_retention(host: &Host) {
 async fn read_oldest_id(node: &Node) -> anyhow::Result<Option<Id>> {
     let options = StreamOptions { follow: false, payload: false, limit: Some(1), ..StreamOptions::default() };
     match node.client.stream_deliveries(&Start::Oldest, options).await?.next_event().await? {
-        Some(StreamLine::Delivery(delivery)) => Ok(Some(super::records::parse_id(delivery.id)?)),
+        Some(StreamLine::Delivery(delivery)) => Ok(Some(crate::history::parse_id(delivery.id)?)),
         _ => Ok(None),
     }
 }

@@ -12,10 +12,11 @@ use nuhaven_client::{Error, Start, StreamOptions};
 use nuhaven_oracle::Id;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::records::{Record, RecordLine, parse_id};
+use super::records::{Record, RecordLine};
 use super::state::{Host, Node};
 use super::subscriber::{SILENCE_TIMEOUT, resume_stream};
 use crate::checker::Promise;
+use crate::history::parse_id;
 
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -67,6 +67,18 @@ pub enum Action {
     },
     /// Applies the latest roster at one available member. New and rekeyed members count as available from then on.
     SpreadRoster,
+    /// Copies the node's data directory, suspends its process, and starts another on the copy.
+    StartClone {
+        node: usize,
+    },
+    /// Suspends the running one of the two, and resumes the other. The node's clients follow.
+    SwitchClone {
+        node: usize,
+    },
+    /// Destroys the suspended one, and restarts the other.
+    EndClone {
+        node: usize,
+    },
     /// Tells the oracle that the script signs with the node's key from now on.
     StealKey {
         node: usize,
@@ -95,6 +107,10 @@ impl Availability {
         }
     }
 
+    pub fn is_running(&self, node: usize) -> bool {
+        self.is_running[node]
+    }
+
     pub fn is_available(&self, node: usize) -> bool {
         self.is_available[node]
     }
@@ -120,8 +136,8 @@ impl Simulation {
             Action::Trace(operation, ref nodes) => nodes.iter().for_each(|node| self.apply_operation(operation, *node)),
             Action::LosePower(ref nodes) => {
                 for index in nodes {
+                    self.kill_node(*index);
                     let node = &mut self.nodes[*index];
-                    node.kill_process(self.time);
                     node.file_system.lose_power(node.rng.random());
                 }
             }
@@ -140,7 +156,7 @@ impl Simulation {
                 let node = &mut self.nodes[index];
                 let location = node.file_system.flip_random_bit(node.rng.random());
                 tracing::info!(?location);
-                node.client.iter_mut().for_each(|client| client.handle_disk_damage());
+                node.client.iter_mut().for_each(|client| client.publisher.repeat_accepted_requests());
                 self.record_event(Event::DamageDisk(index));
             }
             Action::SetClock { node, offset_micros } => self.nodes[node].clock_offset_micros = offset_micros,
@@ -164,6 +180,7 @@ impl Simulation {
                 self.sign_roster(|draft| draft.members[node].keys = key.public_keys());
                 self.apply_action(&Action::Trace(Operation::Kill, vec![node]));
                 self.nodes[node].key = key;
+                self.nodes[node].suspended_instance = None;
                 self.start_with_latest_roster(node);
             }
             Action::ApplyRoster { node } => self.apply_rosters(node),
@@ -172,6 +189,9 @@ impl Simulation {
                 available.into_iter().for_each(|node| self.apply_rosters(node));
                 self.availability.is_awaiting_roster.fill(false);
             }
+            Action::StartClone { node } => self.start_clone(node),
+            Action::SwitchClone { node } => self.switch_clone(node),
+            Action::EndClone { node } => self.end_clone(node),
             Action::StealKey { node } => self.record_event(Event::StealKey(node)),
             Action::SuspendTimeLimits(ref nodes) => self.availability.suspended_nodes.clone_from(nodes),
         }
@@ -210,34 +230,40 @@ impl Simulation {
     }
 
     fn apply_operation(&mut self, operation: Operation, index: usize) {
-        let (at, node) = (self.now(), &mut self.nodes[index]);
         match operation {
             Operation::Restart => return self.start_node(index),
             Operation::Pause | Operation::Resume => {
-                return node.process.iter_mut().for_each(|process| {
+                return self.nodes[index].process.iter_mut().for_each(|process| {
                     process.is_paused = operation == Operation::Pause;
                     process.state.request_iteration(self.time);
                 });
             }
-            _ => node.kill_process(self.time),
+            _ => self.kill_node(index),
         }
+        let (at, node) = (self.now(), &mut self.nodes[index]);
         match (operation, &node.snapshot) {
             (Operation::Snapshot, _) => {
                 node.snapshot = Some(node.file_system.take_snapshot());
-                return node.client.iter_mut().for_each(|client| client.take_snapshot());
+                return node.client.iter_mut().for_each(|client| client.snapshot_position = client.get_log_position());
             }
             (Operation::Rollback, Some(snapshot)) => {
                 node.file_system.restore_snapshot(snapshot);
-                node.client.iter_mut().for_each(|client| client.restore_snapshot(at));
+                node.client.iter_mut().for_each(|client| client.handle_disk_loss(at, client.snapshot_position.clone()));
             }
             (Operation::Wipe, _) => {
                 node.file_system.remove_all_files();
-                node.client.iter_mut().for_each(|client| client.handle_wipe(at));
+                node.client.iter_mut().for_each(|client| client.handle_disk_loss(at, Default::default()));
             }
             _ => return,
         }
         node.monitor.iter().for_each(|monitor| monitor.lock().handle_disk_loss());
         self.record_event(Event::LoseDisk(index));
+    }
+
+    fn kill_node(&mut self, index: usize) {
+        let at = self.now();
+        self.disconnect_subscribers(index);
+        self.nodes[index].kill_process(self.time, at);
     }
 
     fn start_node(&mut self, index: usize) {

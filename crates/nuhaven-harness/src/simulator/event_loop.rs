@@ -12,6 +12,7 @@ use nuhaven_proto::types::{Class, MemberId, Transmit};
 use nuhaven_store::StoreError;
 use rand::RngExt;
 
+use super::client::Call;
 use super::cost::{CounterReadings, Work};
 use super::environment::Environment;
 use super::network::Packet;
@@ -147,15 +148,15 @@ impl Node {
             protocol.engine().handle_lookup(now, result);
         }
         if let Some(client) = &mut self.client {
-            client.publish_due(time, environment, &mut self.violations, |content| {
-                protocol.engine().publish(now, content)
-            });
+            let (engine, exchanges, violations) =
+                (protocol.engine(), &mut client.history.exchanges, &mut self.violations);
+            client.publisher.send_requests(&mut Call { environment, time, now, engine, exchanges, violations });
         }
 
         protocol.poll_output(now, &process.endpoint, &mut state.output);
 
         for event in state.output.events.drain(..) {
-            self.client.iter_mut().for_each(|client| client.handle_event(at, &event));
+            self.client.iter_mut().for_each(|client| client.publisher.handle_event(protocol.engine(), &event));
             if let Event::RosterChanged(roster) = event {
                 process.endpoint.set_roster(roster);
             }
@@ -164,7 +165,9 @@ impl Node {
             state.output.transmits.iter().for_each(|transmit| monitor.check_transmit(transmit));
         }
         if let Some(client) = &mut self.client {
-            client.confirm_requests(at, protocol.engine());
+            let (engine, exchanges, violations) =
+                (protocol.engine(), &mut client.history.exchanges, &mut self.violations);
+            client.publisher.read_responses(&mut Call { environment, time, now, engine, exchanges, violations });
             state.output.transmits.iter().for_each(|transmit| client.observe_transmit(at, transmit));
         }
         if self.first_ready_at.is_none() && protocol.engine().state() == NodeState::Ready {
@@ -203,7 +206,9 @@ impl Node {
         state.sleep_end = batch_time.min(time + max_sleep_time);
         state.request_iteration(to_time(process.protocol.next_deadline()));
         state.request_iteration(process.endpoint.next_deadline().map_or(Nanos::MAX, to_nanos));
-        self.client.iter().for_each(|client| state.request_iteration(client.next_deadline(environment)));
+        self.client.iter().for_each(|client| {
+            state.request_iteration(client.publisher.next_deadline(environment, process.started_at))
+        });
     }
 
     /// Empties `transmits` into the endpoint, except for the packets that the network's filter rejects.

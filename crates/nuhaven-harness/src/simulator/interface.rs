@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuhaven_proto::types::MemberId;
-use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHasher;
@@ -14,7 +13,7 @@ use serde::Serialize;
 
 use super::link::Link;
 use super::network::{ArrivalKey, Network};
-use super::socket::{DatagramGroup, MemorySocket, SocketBuffers};
+use super::socket::{DatagramGroup, MemorySocket, SharedBuffers};
 use super::time::Nanos;
 
 /// Jitter adds up to this fraction of the delay.
@@ -39,7 +38,7 @@ pub struct Interface {
     pub hasher: FxHasher,
     member: MemberId,
     rng: ChaCha8Rng,
-    buffers: Arc<Mutex<SocketBuffers>>,
+    pub buffers: SharedBuffers,
     uplink: Link,
     sent_group_count: u32,
     /// The earliest arrival time of the groups sent since [`Self::take_first_arrival`].

@@ -5,6 +5,7 @@
 
 mod action;
 mod client;
+mod clone;
 mod command;
 mod cost;
 mod cpu;
@@ -21,6 +22,7 @@ mod packet_pool;
 mod results;
 mod schedule;
 mod socket;
+mod subscriber;
 mod throttle;
 mod time;
 mod verifier;
@@ -46,7 +48,7 @@ pub use throttle::Throttle;
 use crate::history::{DeliveredMessage, convert_roster};
 use crate::report::Report;
 use crate::scenario::Scenario;
-use client::Client;
+use client::{Client, Publisher};
 use environment::Environment;
 use node::Node;
 use time::{MILLISECOND, Nanos, SECOND, to_nanos};
@@ -75,6 +77,7 @@ pub struct Simulation {
     /// The actions so far, for the oracle.
     schedule: nuhaven_oracle::Schedule,
     nodes: Vec<Node>,
+    subscribers: Vec<subscriber::Subscriber>,
     time: Nanos,
     /// Future actions in time order.
     actions: VecDeque<(Duration, Action)>,
@@ -100,7 +103,7 @@ impl Simulation {
         let roster = environment.first_rosters.current().clone();
         let member_count = roster.roster().members.len();
         let create_node = |(index, scheduled)| {
-            let client = environment.scenario.is_honest(index).then(|| Client::new(index, scheduled));
+            let client = environment.scenario.is_honest(index).then(|| Client::new(index, Publisher::new(scheduled)));
             let mut node = Node::new(&environment, index, client);
             if index < member_count {
                 let start = node.rng.random_range(0..=START_SPREAD.min(environment.origin));
@@ -117,6 +120,9 @@ impl Simulation {
             },
             availability: action::Availability::new(nodes.len()),
             throttles: throttle::Throttles::new(&environment),
+            subscribers: (0..environment.options.subscriber_count)
+                .map(|index| subscriber::Subscriber::new(&environment, index))
+                .collect(),
             environment,
             nodes,
             time: 0,
@@ -254,6 +260,7 @@ impl Simulation {
                 false => self.nodes.par_iter_mut().with_max_len(4).map(run_node).min(),
             };
             self.time = next_event.unwrap_or(Nanos::MAX).min(limit);
+            self.poll_subscribers();
             if self.time == sample_at {
                 self.record_totals();
                 self.record_retention();

@@ -9,10 +9,12 @@ use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::{RosterHistory, SignedRoster};
 use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::{Config, MemoryFileSystem};
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::client::Client;
+use super::clone::SuspendedInstance;
 use super::cost::WorkMeter;
 use super::cpu::Cpu;
 use super::disk::{Disk, DiskSpeed, SharedMonitor};
@@ -67,6 +69,9 @@ pub struct Node {
     /// `None` at a Byzantine node.
     pub client: Option<Client>,
     pub monitor: SharedMonitor,
+    /// `monitor`, and those of the node's other clones.
+    pub monitors: Vec<Arc<Mutex<Monitor>>>,
+    pub suspended_instance: Option<SuspendedInstance>,
     pub violations: Violations,
     /// Counters of the processes that have ended.
     pub engine_counters: CounterMap,
@@ -82,6 +87,7 @@ impl Node {
     pub fn new(environment: &Environment, index: usize, client: Option<Client>) -> Self {
         let (scenario, member) = (&environment.scenario, MemberId(index as u16));
         let derive = |purpose| derive_seed(scenario.arguments.seed, purpose, index as u64);
+        let monitor = (environment.options.monitor && client.is_some()).then(|| Arc::new(Monitor::new(member).into()));
         Self {
             member,
             key: scenario.derive_key(index),
@@ -96,7 +102,9 @@ impl Node {
             cpu: Cpu::new(if client.is_some() { environment.options.cpu_share } else { f64::INFINITY }),
             meter: WorkMeter::default(),
             disk_speed: environment.options.get_disk_speed(),
-            monitor: (environment.options.monitor && client.is_some()).then(|| Arc::new(Monitor::new(member).into())),
+            monitors: Vec::from_iter(monitor.clone()),
+            monitor,
+            suspended_instance: None,
             client,
             violations: Violations::default(),
             engine_counters: CounterMap::default(),
@@ -137,6 +145,7 @@ impl Node {
             let (_writer, _flusher, reader, _) =
                 nuhaven_store::open(file_system, Config { max_bytes: defaults.max_bytes, ..config })?;
             client.read_log(environment.to_schedule_time(time), environment, &reader, &mut self.violations);
+            client.handle_disconnect(environment.to_schedule_time(time));
         }
         self.monitor.iter().for_each(|monitor| monitor.lock().handle_start(&recovered));
         let rosters = match recovered.rosters.is_empty() && self.configured_roster.roster().version == 1 {
@@ -182,11 +191,11 @@ impl Node {
     }
 
     /// Ends the process at once, in the middle of its write if there is one. Unsynced writes stay in the page cache.
-    pub fn kill_process(&mut self, time: Nanos) {
+    pub fn kill_process(&mut self, time: Nanos, at: Duration) {
         self.check_sample();
         self.collect_results();
         let Some(mut process) = self.process.take() else { return };
-        self.client.iter_mut().for_each(|client| client.handle_disconnect(process.protocol.engine().durable_batch()));
+        self.client.iter_mut().for_each(|client| client.handle_disconnect(at));
         if process.disk.write_end() != Nanos::MAX {
             self.file_system.set_operation_limit(Some(self.rng.random_range(0..MAX_OPERATIONS_BEFORE_CRASH)));
             // The process ends before it can act on the result.

@@ -48,6 +48,9 @@ pub struct Options {
     /// Keep the simulated logs in a temporary file in this directory, which saves memory and changes no result
     #[arg(long, value_name = "DIRECTORY")]
     pub spill_dir: Option<PathBuf>,
+    /// Clients that move between the nodes with a checkpoint
+    #[arg(long = "subscribers", default_value_t = 2, value_name = "N")]
+    pub subscriber_count: usize,
     /// The number of nodes, counted from the highest index, that the first roster does not list.
     #[arg(skip)]
     pub joining_node_count: usize,
@@ -95,7 +98,8 @@ fn parse_number(text: &str, range: RangeInclusive<f64>) -> anyhow::Result<f64> {
 }
 
 impl Default for Options {
+    /// A scripted run has no subscribers, because they make nodes send queries and read their logs.
     fn default() -> Self {
-        Self::parse_from([""])
+        Self { subscriber_count: 0, ..Self::parse_from([""]) }
     }
 }

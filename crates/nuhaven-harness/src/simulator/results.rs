@@ -46,6 +46,7 @@ impl Simulation {
     /// The report's `state_hash` covers the time and size of every datagram, and the first bytes of every packet.
     pub fn finish(mut self) -> Report {
         self.wait_for_convergence();
+        let have_subscribers_finished = self.finish_subscribers();
         self.record_retention();
         let start_unix_micros = Some(to_unix_micros(self.environment.origin));
         let mut history = History { end: self.now(), ..History::default() };
@@ -56,7 +57,19 @@ impl Simulation {
         measurements.startup_ms = ready_times.and_then(|times| Some((times.iter().max()? / MILLISECOND) as f64));
         let reachability = Reachability::new(&self.schedule);
         let may_lose_updates = nuhaven_oracle::Limits::new(&self.schedule, &reachability).may_lose_updates();
-        let mut monitors = Vec::from_iter(self.nodes.iter().filter_map(|node| Some(node.monitor.as_ref()?.lock())));
+        if !have_subscribers_finished
+            && !may_lose_updates
+            && (0..self.nodes.len()).any(|node| reachability.has_returned(node))
+        {
+            history.violations.add(Promise::Checkpoints, "a subscriber cannot read any node's log to its end");
+        }
+        for subscriber in self.subscribers.drain(..) {
+            measurements.engine_counters.add("subscriber_streams", subscriber.history.streams.len() as u64);
+            history.violations.merge(subscriber.violations);
+            history.subscribers.push(subscriber.history);
+        }
+        let mut monitors =
+            Vec::from_iter(self.nodes.iter().flat_map(|node| &node.monitors).map(|monitor| monitor.lock()));
         Monitor::check_vote_grounds(&mut Vec::from_iter(monitors.iter_mut().map(|monitor| &mut **monitor)));
         drop(monitors);
         for node in &mut self.nodes {
@@ -69,12 +82,12 @@ impl Simulation {
                 tracing::info!(node = node.member.0, status = ?process.protocol.engine().get_status());
             }
             history.violations.merge(node.violations.clone());
-            if let Some(monitor) = node.monitor.as_ref().map(|monitor| monitor.lock()) {
+            for monitor in node.monitors.iter().map(|monitor| monitor.lock()) {
                 history.violations.merge(monitor.violations.clone());
                 measurements.transport_counters.add("monitored_votes", monitor.checked_vote_count);
             }
             if reachability.has_returned(node.member.index()) && !may_lose_updates {
-                for index in client.iter_unconfirmed() {
+                for index in client.publisher.iter_unconfirmed() {
                     let message = format_args!("node {} never confirmed publication {index}", node.member);
                     history.violations.add(Promise::Liveness, message);
                 }

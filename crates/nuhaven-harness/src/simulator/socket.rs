@@ -54,6 +54,8 @@ impl DatagramGroup {
     }
 }
 
+pub type SharedBuffers = Arc<Mutex<SocketBuffers>>;
+
 #[derive(Default)]
 pub struct SocketBuffers {
     pub outgoing: Vec<DatagramGroup>,
@@ -82,7 +84,7 @@ impl SocketBuffers {
 
 pub struct MemorySocket {
     pub member: MemberId,
-    pub buffers: Arc<Mutex<SocketBuffers>>,
+    pub buffers: SharedBuffers,
 }
 
 impl Socket for MemorySocket {

@@ -10,7 +10,6 @@ mod forgotten_echoes;
 mod model;
 mod repair;
 mod replayed_history;
-mod roster_schedules;
 mod rosters;
 mod routes;
 mod rules;

@@ -1,7 +1,6 @@
 //! Determinism, the models of CPU, network and disk, and the quick set of random schedules.
 
 use clap::Parser;
-use nuhaven_harness::checker::Promise;
 use nuhaven_harness::report::Report;
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 use nuhaven_harness::simulator::{Action, Options, Packet, Schedule, Throttle, simulate_scenario};
@@ -10,7 +9,7 @@ use rayon::prelude::*;
 
 use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
 
-const QUICK_SCHEDULE_COUNT: u64 = 60;
+const QUICK_SCHEDULE_COUNT: u64 = 90;
 
 fn simulate_arguments(arguments: &str, options: Options) -> Report {
     let arguments = ScenarioArguments::parse_from([""].into_iter().chain(arguments.split(' ')));
@@ -60,61 +59,6 @@ fn random_schedules_keep_every_promise() {
         let report = Schedule::from_seed(seed).run().unwrap();
         assert!(report.violations.is_empty(), "simulate --schedules 1 --seed {seed}: {:#?}", report.violations);
     });
-}
-
-/// After a rollback, lying members report a lost message as delivered, and the sender's updates wait for it.
-#[test]
-#[should_panic(expected = "known issue U59")]
-fn known_issue_u59_schedule_with_false_reports_delays_new_updates() {
-    let violations = Schedule::from_seed(1_612_141).run().unwrap().violations;
-    assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue U59: {violations:#?}");
-}
-
-/// After a throttled link, the pull timeout stays at 3 s, and two attempts in a row go to members that withhold.
-#[test]
-#[should_panic(expected = "known issue M70")]
-fn known_issue_m70_withheld_pulls_after_a_slow_link_exceed_the_totality_limit() {
-    let violations = Schedule::from_seed(1_700_247).run().unwrap().violations;
-    assert!(!violations.counts.contains_key(&Promise::Totality), "known issue M70: {violations:#?}");
-}
-
-/// After a clock step back, the node refuses a retry with an expired key, and the simulated client repeats it without end.
-#[test]
-#[should_panic(expected = "known issue M71")]
-fn known_issue_m71_simulated_client_repeats_a_refused_retry() {
-    let violations = Schedule::from_seed(1_701_342).run().unwrap().violations;
-    assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue M71: {violations:#?}");
-}
-
-/// Two chains of a sender follow gaps, and its clock has stepped back between their heads.
-#[test]
-#[should_panic(expected = "known issue M72")]
-fn known_issue_m72_clock_step_reorders_updates_after_two_gaps() {
-    let violations = Schedule::from_seed(1_705_516).run().unwrap().violations;
-    assert!(!violations.counts.contains_key(&Promise::NoReordering), "known issue M72: {violations:#?}");
-}
-
-/// The sender counts an echo quorum that the other honest nodes lack, and two of them never get its message.
-#[test]
-#[should_panic(expected = "known issue M73")]
-fn known_issue_m73_echo_quorum_at_the_sender_alone_stalls_its_updates() {
-    let violations = Schedule::from_seed(1_704_876).run().unwrap().violations;
-    assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue M73: {violations:#?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue U26")]
-fn known_issue_u26_schedule_fails_pending_updates() {
-    let violations = Schedule::from_seed(1_502_236).run().unwrap().violations;
-    assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue U26: {violations:#?}");
-}
-
-#[test]
-#[ignore = "takes about 20 minutes of CPU time in a release build"]
-#[should_panic(expected = "known issue M61")]
-fn known_issue_m61_withheld_backlogs_exceed_the_totality_limit() {
-    let max_totality_ms = Schedule::from_seed(1_507_090).run().unwrap().max_totality_ms;
-    assert!(max_totality_ms <= 5000.0, "known issue M61: max_totality_ms is {max_totality_ms}");
 }
 
 #[test]

@@ -1,30 +1,27 @@
-//! Random series of roster changes under load, with crashes, pauses, partitions and equivocators among them.
-//!
-//! The checker's time limits assume a fixed membership, so each schedule also asserts its final state.
+//! Schedules with a series of roster changes under load, each with a fault around it.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume};
-use nuhaven_harness::scenario::{Network, Publication, Scenario, ScenarioArguments, assign_roles, create_rng};
-use nuhaven_harness::simulator::{Action, Options, Simulation};
-use nuhaven_proto::engine::NodeState;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use rayon::prelude::*;
 
-use crate::support::SimulationExt;
+use super::{Schedule, list_clone_actions};
+use crate::checker::TOTALITY_LIMIT;
+use crate::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Rollback, Snapshot, Wipe};
+use crate::scenario::{Network, Publication, Scenario, ScenarioArguments, assign_roles};
+use crate::simulator::{Action, Options};
 
 /// It is honest and never revoked, and every roster is applied at it.
 const OPERATOR_NODE: usize = 0;
-/// The time without a fault in which all members catch up.
-const SETTLE_MS: u64 = 6000;
 
 struct Generator {
     rng: ChaCha8Rng,
     now_ms: u64,
+    /// The time without a fault in which all members catch up.
+    settle_ms: u64,
+    features: Vec<String>,
     node_count: usize,
     /// The active members.
     honest: Vec<usize>,
@@ -88,37 +85,67 @@ impl Generator {
         let member_count = self.count_members();
         match self.rng.random_range(0..7) {
             0 if member_count < 20 => {
+                self.features.push("growth".into());
                 let added_count = self.rng.random_range(1..=member_count / 2);
                 self.change_members(added_count, Vec::new());
             }
             1 if member_count > 5 => {
+                self.features.push("revocation".into());
                 let nodes = self.choose_nodes(member_count / 3);
                 self.change_members(0, nodes);
             }
             // So many destroyed members can end the quorum until they are revoked.
             2 if member_count > 6 => {
-                let nodes = self.choose_nodes(member_count * 3 / 7);
+                self.features.push("revocation-of-destroyed-members".into());
+                let count = self.rng.random_range(member_count / 4..=member_count * 3 / 7);
+                let nodes = Vec::from_iter(self.honest[1..].sample(&mut self.rng, count).copied());
                 self.add_action(Action::Trace(Kill, nodes.clone()));
                 self.honest.retain(|node| !nodes.contains(node));
                 self.add_load(0..3000);
                 self.change_members(0, nodes);
             }
             3 => {
+                self.features.push("replacement".into());
                 let nodes = self.choose_nodes(1);
                 self.change_members(1, nodes);
             }
             4 => {
+                self.features.push("key-rotation".into());
                 let node = *[&self.honest[1..], &self.byzantine].concat().choose(&mut self.rng).unwrap();
                 self.add_action(Action::RotateKey { node });
                 self.add_action(Action::ApplyRoster { node: OPERATOR_NODE });
             }
             _ => {
+                self.features.push("unchanged-members".into());
                 for _ in 0..self.rng.random_range(1..=20) {
                     self.change_members(0, Vec::new());
                     self.add_load(0..300);
                 }
             }
         }
+    }
+
+    /// Makes a member that is publishing lose its disk, return from a backup, or run beside a clone.
+    fn add_disk_loss(&mut self) {
+        let node = self.choose_nodes(1)[0];
+        let to_action = |operation| Action::Trace(operation, vec![node]);
+        let (feature, first_actions, last_actions) = match self.rng.random_range(0..3) {
+            0 => ("wipe", Vec::new(), vec![Wipe, Restart]),
+            1 => ("rollback", vec![Snapshot, Restart], vec![Rollback, Restart]),
+            _ => ("clone", Vec::new(), Vec::new()),
+        };
+        self.features.push(feature.into());
+        first_actions.into_iter().for_each(|operation| self.add_action(to_action(operation)));
+        let start_ms = self.now_ms;
+        for _ in 0..self.rng.random_range(1..20) {
+            self.add_publication(node, 500, true);
+            self.add_load(0..200);
+        }
+        if last_actions.is_empty() {
+            self.actions.extend(list_clone_actions(&mut self.rng, node, start_ms, self.now_ms));
+        }
+        last_actions.into_iter().for_each(|operation| self.add_action(to_action(operation)));
+        self.add_publication(node, 500, false);
     }
 
     /// Adds a roster change, often during a fault and with a backlog at one sender.
@@ -135,25 +162,38 @@ impl Generator {
             (0..self.rng.random_range(1..count)).for_each(|_| self.add_publication(node, size, false));
         }
         self.add_load(0..700);
+        let disk_loss_step = self.rng.random_range(0..5);
+        if disk_loss_step == 0 {
+            self.add_disk_loss();
+        }
         self.add_roster_change();
         self.add_load(0..1500);
+        if disk_loss_step == 1 {
+            self.add_disk_loss();
+        }
         nodes.retain(|node| self.honest.contains(node));
         if let Some((_, operation)) = fault {
             self.add_action(Action::Trace(operation, nodes));
         }
-        self.now_ms += SETTLE_MS;
+        self.now_ms += self.settle_ms;
     }
 }
 
-/// Returns the problems of the schedule that `seed` determines.
-fn run_schedule(seed: u64) -> Vec<String> {
-    let mut rng = create_rng(seed, "roster schedule");
+pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
     let founder_count = rng.random_range(4..=16);
     let honest_count = founder_count - rng.random_range(0..=founder_count / 5);
     let behavior = *["silent", "equivocate", "equivocate-late", "withhold-partial"].choose(&mut rng).unwrap();
     let equivocation_version = rng.random_bool(0.7).then_some(1);
+    let max_age = rng.random_bool(0.25).then(|| Duration::from_secs(rng.random_range(2..=8)));
+    let settle_time =
+        TOTALITY_LIMIT + nuhaven_oracle::GAP_DEADLINE * u32::from(max_age.is_some()) + Duration::from_secs(1);
+    let mut features = vec!["roster-series".to_owned()];
+    features.extend(max_age.map(|_| "pruning".into()));
+    features.extend((honest_count < founder_count).then(|| behavior.into()));
     let mut generator = Generator {
         rng,
+        settle_ms: settle_time.as_millis() as u64,
+        features,
         now_ms: 0,
         node_count: founder_count,
         honest: (0..honest_count).collect(),
@@ -164,71 +204,26 @@ fn run_schedule(seed: u64) -> Vec<String> {
     (0..generator.rng.random_range(1..=5)).for_each(|_| generator.add_episode());
     generator.add_action(Action::SpreadRoster);
     generator.honest.clone().into_iter().for_each(|node| generator.add_publication(node, 500, false));
-    let Generator { now_ms, node_count, honest, actions, publications, .. } = generator;
+    let Generator { now_ms, node_count, honest, actions, publications, features, .. } = generator;
 
     let duration = now_ms as f64 / 1e3;
     let arguments = ScenarioArguments { node_count, seed, duration, network: Network::Wan, ..Default::default() };
     let roles = assign_roles(&arguments, (honest_count..founder_count).map(|node| (node, behavior.into())).collect());
     let joining_node_count = node_count - founder_count;
-    let options = Options { monitor: true, joining_node_count, equivocation_version, ..Options::default() };
-    let scenario = Scenario::from_parts(&arguments, roles, publications, Vec::new());
-    let mut simulation = Simulation::new(scenario, options).unwrap();
-    actions.into_iter().for_each(|(at_ms, action)| simulation.apply_at(at_ms, action));
-    simulation.wait_for_convergence();
-    simulation.run_for(Duration::from_millis(SETTLE_MS));
-
-    let mut problems = list_final_problems(&mut simulation, &honest);
-    let violations = simulation.finish().violations.examples;
-    problems.extend(violations.iter().map(|violation| format!("{:?}: {}", violation.promise, violation.message)));
-    problems
-}
-
-/// The `members` must be healthy, have the same messages, and have each other's updates that cite nothing.
-fn list_final_problems(simulation: &mut Simulation, members: &[usize]) -> Vec<String> {
-    let all_ids: BTreeSet<_> =
-        members.iter().flat_map(|&node| simulation.list_deliveries(node)).map(|version| version.id).collect();
-    let expected: BTreeSet<u32> = (0..)
-        .zip(&simulation.scenario().publications)
-        .filter(|(_, publication)| members.contains(&publication.node) && publication.links.is_empty())
-        .map(|(index, _)| index)
-        .collect();
-    let mut problems = Vec::new();
-    for &node in members {
-        let (deliveries, status) = (simulation.list_deliveries(node), simulation.get_engine(node).get_status());
-        let publications = deliveries.iter().filter_map(|version| version.publication).collect();
-        let counts =
-            [all_ids.len() - deliveries.len(), expected.difference(&publications).count(), status.outbox_messages];
-        if counts != [0; 3] || status.state != NodeState::Ready || !status.lag.is_zero() || !status.problems.is_empty()
-        {
-            problems.push(format!(
-                "node {node} has {counts:?} missing messages, missing publications and pending messages, state {:?}, \
-                 lag {:?} and problems {:?}",
-                status.state, status.lag, status.problems
-            ));
-        }
-    }
-    problems
-}
-
-fn assert_schedules(seeds: Range<u64>) {
-    let describe_failure = |seed| {
-        let problems = run_schedule(seed);
-        (!problems.is_empty()).then(|| format!("seed {seed}: {}", problems.join("\n    ")))
+    let segment_size = max_age.map(|_| 16_384);
+    let options = Options {
+        monitor: true,
+        joining_node_count,
+        equivocation_version,
+        max_age,
+        segment_size,
+        ..Options::default()
     };
-    let failures: Vec<_> = Vec::from_iter(seeds).into_par_iter().with_max_len(1).filter_map(describe_failure).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-}
-
-#[test]
-fn random_roster_changes_keep_every_promise() {
-    assert_schedules(0..24);
-}
-
-#[test]
-#[ignore = "runs the seeds in the environment variable ROSTER_SEEDS, such as 100..600"]
-fn selected_roster_schedules_keep_every_promise() {
-    tracing_subscriber::fmt().with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).without_time().init();
-    let seeds = std::env::var("ROSTER_SEEDS").unwrap_or_else(|_| "24..200".into());
-    let (start, end) = seeds.split_once("..").expect("ROSTER_SEEDS has the form START..END");
-    assert_schedules(start.parse().unwrap()..end.parse().unwrap());
+    Schedule {
+        scenario: Scenario::from_parts(&arguments, roles, publications, Vec::new()),
+        options,
+        actions: actions.into_iter().map(|(at_ms, action)| (Duration::from_millis(at_ms), action)).collect(),
+        features,
+        healthy_nodes: honest,
+    }
 }

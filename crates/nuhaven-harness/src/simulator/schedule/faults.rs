@@ -1,4 +1,4 @@
-//! Random fault schedules on small networks.
+//! Schedules of overlapping faults.
 //!
 //! In the safety phase, faults overlap freely and may leave too few voters for progress. The convergence phase then
 //! ends every fault, except that up to 30% of the members may stay Byzantine or offline.
@@ -12,13 +12,13 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Action, DiskSpeed, Options, Simulation, Throttle, get_value_name};
+use super::{Schedule, list_clone_actions};
 use crate::adversary::Behavior;
 use crate::checker::TOTALITY_LIMIT;
-use crate::report::Report;
 use crate::scenario::{
-    Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles, create_rng, get_min_voter_count,
+    Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles, get_min_voter_count,
 };
+use crate::simulator::{Action, DiskSpeed, Options, Throttle, get_value_name};
 
 /// Above the honest load. Floods fill it, so a larger one only makes a schedule slower to simulate.
 const BUDGET: Budget = Budget { messages_per_second: 600, bytes_per_second: 2 << 20 };
@@ -37,6 +37,7 @@ enum Episode {
     Rollback,
     /// A sender that reaches only a few nodes publishes, loses its disk, and returns to the others.
     Fork,
+    Clone,
     FullDisk,
     FlippedBit,
     ClockJump,
@@ -51,16 +52,6 @@ enum Episode {
     CpuStarvation,
     SlowLink,
     SlowDisk,
-}
-
-/// Everything that one seed determines.
-pub struct Schedule {
-    pub scenario: Scenario,
-    pub options: Options,
-    /// In time order.
-    pub actions: Vec<(Duration, Action)>,
-    /// Names of the episodes, behaviors and other features in this schedule.
-    pub features: Vec<String>,
 }
 
 struct Generator {
@@ -79,65 +70,50 @@ struct Generator {
     episodes: Vec<Episode>,
 }
 
-impl Schedule {
-    pub fn from_seed(seed: u64) -> Self {
-        let mut rng = create_rng(seed, "schedule");
-        let (mut arguments, mut options) = sample_settings(&mut rng, seed);
-        let mut roles = assign_roles(&arguments, Vec::new());
-        let mut honest: Vec<_> = (0..roles.len()).filter(|node| roles[*node].behavior.is_none()).collect();
-        honest.shuffle(&mut rng);
-        let has_unequal_retention = options.max_age.is_some() && rng.random();
-        if has_unequal_retention {
-            let mut sample_age =
-                || Duration::from_secs(if rng.random_bool(0.15) { 3600 } else { rng.random_range(2..=10) });
-            options.max_age_by_node = honest.iter().map(|node| (*node, sample_age())).collect();
-        }
-        let retention_time = options.max_age.map_or(0, |age| age.as_millis() as u64);
-        let mut generator = Generator {
-            node_count: roles.len(),
-            spare_voter_count: honest.len() - get_min_voter_count(roles.len()),
-            honest,
-            end: rng.random_range(2000..12_000) + 2 * retention_time,
-            rng,
-            options,
-            actions: Vec::new(),
-            publications: Vec::new(),
-            episodes: Vec::new(),
-        };
-        for _ in 0..generator.rng.random_range(1..=8) {
-            let episode = *Episode::value_variants().choose(&mut generator.rng).expect("there are episodes");
-            generator.add_episode(episode);
-        }
-        generator.add_episode(Episode::OutageBeyondRetention);
-        let mut features: Vec<_> = generator.episodes.iter().map(get_value_name).collect();
-        features.extend(roles.iter().find_map(|role| role.behavior.clone()));
-        features.extend(has_unequal_retention.then(|| "unequal-retention".into()));
-        arguments.duration = generator.end as f64 / 1e3;
-        arguments.node_count += generator.options.joining_node_count;
-        roles.resize(arguments.node_count, roles[generator.honest[0]].clone());
-        generator.add_workload();
-        generator.add_convergence(&mut features);
-        features.sort_unstable();
-        features.dedup();
-
-        let publications = generator.build_publications();
-        generator.actions.sort_by_key(|(at, _)| *at);
-        Self {
-            scenario: Scenario { budget: BUDGET, ..Scenario::from_parts(&arguments, roles, publications, Vec::new()) },
-            options: generator.options,
-            actions: generator.actions.into_iter().map(|(at, action)| (Duration::from_millis(at), action)).collect(),
-            features,
-        }
+pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
+    let (mut arguments, mut options) = sample_settings(&mut rng, seed);
+    let mut roles = assign_roles(&arguments, Vec::new());
+    let mut honest: Vec<_> = (0..roles.len()).filter(|node| roles[*node].behavior.is_none()).collect();
+    honest.shuffle(&mut rng);
+    let has_unequal_retention = options.max_age.is_some() && rng.random();
+    if has_unequal_retention {
+        let mut sample_age =
+            || Duration::from_secs(if rng.random_bool(0.15) { 3600 } else { rng.random_range(2..=10) });
+        options.max_age_by_node = honest.iter().map(|node| (*node, sample_age())).collect();
     }
+    let retention_time = options.max_age.map_or(0, |age| age.as_millis() as u64);
+    let mut generator = Generator {
+        node_count: roles.len(),
+        spare_voter_count: honest.len() - get_min_voter_count(roles.len()),
+        honest,
+        end: rng.random_range(2000..12_000) + 2 * retention_time,
+        rng,
+        options,
+        actions: Vec::new(),
+        publications: Vec::new(),
+        episodes: Vec::new(),
+    };
+    for _ in 0..generator.rng.random_range(1..=8) {
+        let episode = *Episode::value_variants().choose(&mut generator.rng).expect("there are episodes");
+        generator.add_episode(episode);
+    }
+    generator.add_episode(Episode::OutageBeyondRetention);
+    let mut features: Vec<_> = generator.episodes.iter().map(get_value_name).collect();
+    features.extend(roles.iter().find_map(|role| role.behavior.clone()));
+    features.extend(has_unequal_retention.then(|| "unequal-retention".into()));
+    arguments.duration = generator.end as f64 / 1e3;
+    arguments.node_count += generator.options.joining_node_count;
+    roles.resize(arguments.node_count, roles[generator.honest[0]].clone());
+    generator.add_workload();
+    generator.add_convergence(&mut features);
 
-    pub fn run(self) -> anyhow::Result<Report> {
-        tracing::info!(arguments = ?self.scenario.arguments, options = ?self.options);
-        let mut simulation = Simulation::new(self.scenario, self.options)?;
-        for (at, action) in &self.actions {
-            simulation.run_until(*at);
-            simulation.apply_action(action);
-        }
-        Ok(simulation.finish())
+    let publications = generator.build_publications();
+    Schedule {
+        scenario: Scenario { budget: BUDGET, ..Scenario::from_parts(&arguments, roles, publications, Vec::new()) },
+        options: generator.options,
+        actions: generator.actions.into_iter().map(|(at, action)| (Duration::from_millis(at), action)).collect(),
+        features,
+        healthy_nodes: Vec::new(),
     }
 }
 
@@ -191,7 +167,7 @@ impl Generator {
         let count = self.rng.random_range(1..=max_count);
         let mut nodes: Vec<_> = self.honest.sample(&mut self.rng, count).copied().collect();
         // The thresholds allow for 1% of the members, rounded up, to lose their votes.
-        if matches!(episode, Episode::Wipe | Episode::Rollback | Episode::Fork) {
+        if matches!(episode, Episode::Wipe | Episode::Rollback | Episode::Fork | Episode::Clone) {
             nodes = vec![self.honest[0]];
         }
         let node = nodes[0];
@@ -242,6 +218,14 @@ impl Generator {
                     (lost_at, trace(Restart)),
                     (end, Action::Trace(Heal, Vec::new())),
                 ]
+            }
+            Episode::Clone if !self.episodes.contains(&episode) => {
+                let actions = list_clone_actions(&mut self.rng, node, start, end);
+                for (at, _) in &actions {
+                    self.add_publications_before(*at, node);
+                    self.publications.push((*at, node));
+                }
+                actions
             }
             Episode::FullDisk => {
                 let free_bytes = self.rng.random_range(0..5000);
@@ -306,7 +290,8 @@ impl Generator {
                 let throttle = Some(self.sample_throttle(episode));
                 vec![(start, Action::SetThrottle(nodes.clone(), throttle)), (end, Action::SetThrottle(nodes, None))]
             }
-            Episode::FlippedBit
+            Episode::Clone
+            | Episode::FlippedBit
             | Episode::OutageBeyondRetention
             | Episode::Join
             | Episode::Revocation

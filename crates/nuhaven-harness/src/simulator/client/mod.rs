@@ -1,0 +1,150 @@
+//! An honest node's client: it publishes its share of the workload and follows the delivery log.
+
+mod publisher;
+
+use std::time::Duration;
+
+use nuhaven_oracle::{Id, Log, NEVER, NodeHistory, SignedMessage};
+use nuhaven_proto::message::Header;
+use nuhaven_proto::types::{Class, MessageId, Transmit};
+use nuhaven_store::{Cursor, Delivery, EntryBody, Follower, ReadError, ReadOptions, Reader};
+pub use publisher::{Call, Publisher};
+use rustc_hash::FxHashSet;
+
+use super::environment::Environment;
+use crate::checker::{Promise, Violations};
+use crate::history::{convert_header, convert_notes, record_gap};
+
+/// Above this size, clients read delivery records without payloads.
+const MAX_NODE_COUNT_WITH_PAYLOADS: usize = 300;
+
+/// What a client has read from one data directory.
+#[derive(Clone, Default)]
+pub struct LogPosition {
+    cursor: Option<Cursor>,
+    log: Log,
+}
+
+pub struct Client {
+    pub history: NodeHistory,
+    pub publisher: Publisher,
+    /// The position at the time of the data directory's snapshot.
+    pub snapshot_position: LogPosition,
+    cursor: Option<Cursor>,
+    follower: Option<Follower>,
+    signed_ids: FxHashSet<MessageId>,
+}
+
+impl Client {
+    pub fn new(node: usize, publisher: Publisher) -> Self {
+        let (history, snapshot_position) = (NodeHistory::new(node), LogPosition::default());
+        Self { history, publisher, snapshot_position, cursor: None, follower: None, signed_ids: FxHashSet::default() }
+    }
+
+    pub fn get_log_position(&self) -> LogPosition {
+        LogPosition { cursor: self.cursor, log: self.history.log.clone() }
+    }
+
+    pub fn handle_disconnect(&mut self, at: Duration) {
+        self.follower = None;
+        self.publisher.handle_disconnect(at, &mut self.history.exchanges);
+    }
+
+    /// Continues from `position` in the data directory that has replaced the node's.
+    pub fn handle_disk_loss(&mut self, at: Duration, position: LogPosition) {
+        self.cursor = position.cursor;
+        self.history.replace_log(at, position.log);
+        self.publisher.repeat_accepted_requests();
+    }
+
+    /// Records each own message the first time that the node sends it.
+    pub fn observe_transmit(&mut self, at: Duration, transmit: &Transmit) {
+        if transmit.class == Class::Inject
+            && let Ok(header) = Header::decode(transmit.bytes.clone())
+            && header.slot().sender.index() == self.history.node
+            && self.signed_ids.insert(header.id())
+        {
+            let (seq, id) = (nuhaven_oracle::Seq(header.slot().seq.0), Id(header.id().0));
+            let update = convert_header(&header).update.filter(|_| !header.is_carrier());
+            self.history.signed_messages.push(SignedMessage { at, seq, id, update });
+        }
+    }
+
+    pub fn is_cursor_pruned(&self, reader: &Reader) -> bool {
+        self.cursor.is_some_and(|cursor| cursor.position() < reader.get_oldest_cursor().position())
+    }
+
+    /// Reads the delivery log from the last cursor to its end, or to a message that waits for a repair.
+    pub fn read_log(&mut self, at: Duration, environment: &Environment, reader: &Reader, violations: &mut Violations) {
+        let with_payload = environment.scenario.node_count() <= MAX_NODE_COUNT_WITH_PAYLOADS;
+        let mut cursor = self.cursor.unwrap_or_else(|| reader.get_oldest_cursor());
+        let follower = self.follower.take().unwrap_or_else(|| reader.register_follower(cursor));
+        while cursor != reader.get_end_cursor() {
+            let entries = match reader.read_entries(cursor, ReadOptions { with_payload, ..ReadOptions::default() }) {
+                Ok(entries) if !entries.is_empty() => entries,
+                Ok(_) | Err(ReadError::Damaged(_)) => break,
+                Err(error) => {
+                    let message =
+                        format_args!("node {} rejects cursor {cursor} at {at:.3?}: {error}", self.history.node);
+                    violations.add(Promise::Durability, message);
+                    break;
+                }
+            };
+            for entry in entries {
+                cursor = entry.cursor;
+                match entry.body {
+                    EntryBody::Delivery(delivery) => self.record_delivery(at, environment, delivery, violations),
+                    EntryBody::Gap(gap) => record_gap(&mut self.history.log, at, &gap),
+                }
+            }
+            self.cursor = Some(cursor);
+            follower.advance(cursor);
+        }
+        self.follower = Some(follower);
+    }
+
+    pub fn record_oldest_retained(&mut self, at: Duration, reader: &Reader) {
+        let options = ReadOptions { max_count: 16, with_payload: false, ..ReadOptions::default() };
+        let entries = reader.read_entries(reader.get_oldest_cursor(), options).unwrap_or_default();
+        self.history.oldest_retained.extend(entries.iter().find_map(|entry| match &entry.body {
+            EntryBody::Delivery(delivery) => Some((at, Id(delivery.header.origin().id.0))),
+            _ => None,
+        }));
+    }
+
+    /// Whether every request has its final answer, and the log holds every message that any client has read.
+    pub fn has_converged(&self, environment: &Environment) -> bool {
+        let (log, is_idle) = (&self.history.log, self.publisher.is_idle(environment));
+        let catalog = environment.catalog.read();
+        is_idle
+            && (log.deliveries.len() >= catalog.messages().len()
+                || (!log.gaps.is_empty() && !log.list_receipt_times(&catalog).contains(&NEVER)))
+    }
+
+    fn record_delivery(
+        &mut self,
+        at: Duration,
+        environment: &Environment,
+        delivery: Delivery,
+        violations: &mut Violations,
+    ) {
+        let Delivery { header, payload, notes } = delivery;
+        let original = header.to_original();
+        if payload.is_some_and(|payload| blake3::hash(&payload) != original.payload_hash()) {
+            let (node, id) = (self.history.node, original.id());
+            violations.add(Promise::Authenticity, format_args!("node {node} served {id} with another payload"));
+        }
+        let index = intern_original(environment, &original);
+        self.history.log.record_delivery(at, index, convert_notes(&header, &notes));
+        self.publisher.handle_delivery(environment, &original, index);
+    }
+}
+
+fn intern_original(environment: &Environment, header: &Header) -> u32 {
+    // The store computes the id from the header's bytes, so a known id has known fields, except for the signature.
+    let catalog = environment.catalog.read();
+    let has_same_signature = |index: &u32| catalog.messages()[*index as usize].signature == header.signature();
+    let known_index = catalog.find_index(&Id(header.id().0)).filter(has_same_signature);
+    drop(catalog);
+    known_index.unwrap_or_else(|| environment.catalog.write().intern(convert_header(header)))
+}

@@ -1,0 +1,297 @@
+//! Publishes through the request logic of the HTTP API, and follows each update in the outbox.
+//!
+//! A publication with an even index waits for `saved`, and is repeated after a crash. One with an odd index has
+//! `timeout_ms=0` and `queue=true`, and after a crash its client only looks it up.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use nuhaven_node::publishing::{PublishOutcome, PublishRequests};
+use nuhaven_oracle::{Exchange, Failure, Id, Response};
+use nuhaven_proto::engine::{
+    Engine, Event, FailureCause, Link, PublishError, PublishRequest, UpdateState, UpdateStatus,
+};
+use nuhaven_proto::message::{Header, OutboxId};
+use nuhaven_proto::types::{KeyHash, MessageId, Now};
+use rustc_hash::FxHashMap;
+
+use crate::checker::{Promise, Violations};
+use crate::scenario::{format_content_type, parse_content_type};
+use crate::simulator::environment::Environment;
+use crate::simulator::time::{MILLISECOND, Nanos, to_nanos};
+
+const RETRY_INTERVAL: Nanos = 100 * MILLISECOND;
+/// The API's default.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One iteration of a node's process.
+pub struct Call<'a> {
+    pub environment: &'a Environment,
+    pub time: Nanos,
+    pub now: Now,
+    pub engine: &'a mut Engine,
+    pub exchanges: &'a mut Vec<Exchange>,
+    pub violations: &'a mut Violations,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Unsent,
+    /// Holds the time of the request.
+    Requested(Duration),
+    Accepted(OutboxId),
+}
+
+struct Update {
+    /// Fixed at the first attempt, so that a retry has the same content.
+    request: PublishRequest,
+    state: State,
+}
+
+#[derive(Default)]
+pub struct Publisher {
+    /// Publications that are not due yet.
+    scheduled: VecDeque<u32>,
+    /// Publications that are due, and wait for their links or for a retry.
+    unsent: BTreeSet<u32>,
+    /// Requested publications without a final answer.
+    open: BTreeMap<u32, Update>,
+    publications_by_key: FxHashMap<KeyHash, u32>,
+    /// Publications whose state in the outbox may have changed.
+    changed: BTreeSet<u32>,
+    /// Results of lookups that are not durable yet.
+    statuses: Vec<(u32, UpdateStatus)>,
+    /// A crash makes the client repeat this request, as if it had lost the response.
+    last_saved: Option<(u32, PublishRequest)>,
+    retry_at: Option<Nanos>,
+    requests: PublishRequests<u32>,
+    /// For each publication, its catalog index once this client has received it.
+    received: Vec<Option<u32>>,
+    last_byzantine_id: Option<MessageId>,
+}
+
+impl Publisher {
+    pub fn new(scheduled: VecDeque<u32>) -> Self {
+        Self { scheduled, ..Self::default() }
+    }
+
+    pub fn iter_unconfirmed(&self) -> impl Iterator<Item = u32> {
+        self.open.keys().copied()
+    }
+
+    pub fn is_idle(&self, environment: &Environment) -> bool {
+        self.open.is_empty() && self.unsent.iter().all(|index| self.create_request(environment, *index).is_none())
+    }
+
+    /// `started_at` is the origin of the process's monotonic clock.
+    pub fn next_deadline(&self, environment: &Environment, started_at: Nanos) -> Nanos {
+        let scheduled = self.scheduled.front().map(|index| get_due_time(environment, *index));
+        let answer_time = self.requests.next_deadline().map(|time| started_at.saturating_add(to_nanos(time)));
+        [scheduled, self.retry_at, answer_time].into_iter().flatten().min().unwrap_or(Nanos::MAX)
+    }
+
+    pub fn handle_delivery(&mut self, environment: &Environment, original: &Header, catalog_index: u32) {
+        if !environment.scenario.is_honest(original.slot().sender.index()) {
+            self.last_byzantine_id = Some(original.id());
+        } else if let Some(index) = parse_content_type(original.content_type()) {
+            self.received.resize(environment.scenario.publications.len(), None);
+            self.received[index as usize].get_or_insert(catalog_index);
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, at: Duration, exchanges: &mut Vec<Exchange>) {
+        (self.requests, self.statuses) = Default::default();
+        self.open
+            .extend(self.last_saved.take().map(|(index, request)| (index, Update { request, state: State::Unsent })));
+        for (&index, update) in &mut self.open {
+            match update.state {
+                State::Accepted(_) if index % 2 == 1 => {
+                    self.changed.insert(index);
+                    continue;
+                }
+                State::Requested(start) => exchanges.push(update.to_exchange(index, start, at, Response::Lost)),
+                _ => {}
+            }
+            update.state = State::Unsent;
+            self.unsent.insert(index);
+        }
+    }
+
+    /// Call it if the node may have lost what it has accepted.
+    pub fn repeat_accepted_requests(&mut self) {
+        for (&index, update) in self.open.iter_mut().filter(|(_, update)| matches!(update.state, State::Accepted(_))) {
+            update.state = State::Unsent;
+            self.unsent.insert(index);
+        }
+    }
+
+    /// Call it before the engine is polled.
+    pub fn send_requests(&mut self, call: &mut Call) {
+        let (environment, time) = (call.environment, call.time);
+        while let Some(index) = self.scheduled.pop_front_if(|index| get_due_time(environment, *index) <= time) {
+            self.unsent.insert(index);
+        }
+        if self.retry_at.is_some_and(|retry_at| time < retry_at) {
+            return;
+        }
+        self.retry_at = None;
+        for index in std::mem::take(&mut self.unsent) {
+            let known = self.open.remove(&index).map(|update| update.request);
+            let Some(request) = known.or_else(|| self.create_request(environment, index)) else {
+                self.unsent.insert(index);
+                continue;
+            };
+            let first_attempt_micros = request.first_attempt_micros.or(Some(call.now.unix_micros));
+            let state = State::Requested(environment.to_schedule_time(time));
+            self.open
+                .insert(index, Update { request: PublishRequest { first_attempt_micros, ..request.clone() }, state });
+            self.publications_by_key.insert(request.key_hash, index);
+            let timeout = if request.may_queue { Duration::ZERO } else { SAVE_TIMEOUT };
+            self.requests.submit(call.engine, call.now, request, timeout, index);
+        }
+    }
+
+    pub fn handle_event(&mut self, engine: &mut Engine, event: &Event) {
+        self.requests.handle_event(engine, event);
+        if let Event::UpdateChanged(status) = event {
+            self.changed.extend(self.publications_by_key.get(&status.outbox_id.key_hash));
+        }
+    }
+
+    /// Call it after the events of a poll.
+    pub fn read_responses(&mut self, call: &mut Call) {
+        for (index, outcome) in self.requests.poll_outcomes(call.engine, call.now) {
+            match outcome {
+                PublishOutcome::Accepted(status) => self.record_status(call, index, status),
+                PublishOutcome::Refused(error) => self.record_refusal(call, index, &error),
+                PublishOutcome::StorageFailed => {
+                    self.record_response(call, index, Response::Refused, Some(State::Unsent))
+                }
+                PublishOutcome::Unknown => self.record_response(call, index, Response::Lost, Some(State::Unsent)),
+            }
+        }
+        if self.retry_at.is_none() {
+            self.look_up_changed_updates(call);
+        }
+        let durable_batch = call.engine.durable_batch();
+        for (index, status) in Vec::from_iter(self.statuses.extract_if(.., |(_, status)| status.batch <= durable_batch))
+        {
+            if self.open.get(&index).is_some_and(|update| matches!(update.state, State::Accepted(_))) {
+                self.record_status(call, index, status);
+            }
+        }
+    }
+
+    fn look_up_changed_updates(&mut self, call: &mut Call) {
+        for index in std::mem::take(&mut self.changed) {
+            match self.open.get(&index).map(|update| update.state) {
+                Some(State::Accepted(outbox_id)) => match call.engine.find_own_update(outbox_id.to_id()) {
+                    Ok(Some(status)) => self.statuses.push((index, status)),
+                    Ok(None) => self.record_response(call, index, Response::Failed(Failure::OutcomeUnknown), None),
+                    Err(_) => self.repeat_lookup(call, index),
+                },
+                Some(State::Requested(_)) => _ = self.changed.insert(index),
+                Some(State::Unsent) | None => {}
+            }
+        }
+    }
+
+    fn repeat_lookup(&mut self, call: &Call, index: u32) {
+        self.changed.insert(index);
+        self.retry_at = Some(call.time + RETRY_INTERVAL);
+    }
+
+    fn record_status(&mut self, call: &mut Call, index: u32, status: UpdateStatus) {
+        let id = Id(status.reference.map_or_else(|| status.outbox_id.to_id(), |reference| reference.id).0);
+        let accepted = Some(State::Accepted(status.outbox_id));
+        let (response, next_state) = match status.state {
+            UpdateState::Queued => (Response::Queued(id), accepted),
+            UpdateState::Pending => (Response::Pending(id), accepted),
+            UpdateState::Saved => {
+                self.last_saved = Some((index, self.open[&index].request.clone()));
+                (Response::Saved(id), None)
+            }
+            UpdateState::Failed(_) if status.is_provisional => {
+                self.repeat_lookup(call, index);
+                (Response::Lost, accepted)
+            }
+            // The documentation tells a client to publish such an update again.
+            UpdateState::Failed(FailureCause::Overtaken) => {
+                (Response::Failed(Failure::OutcomeUnknown), Some(State::Unsent))
+            }
+            UpdateState::Failed(FailureCause::UnknownOutcome) => (Response::Failed(Failure::OutcomeUnknown), None),
+            UpdateState::Failed(FailureCause::LostLink(_) | FailureCause::UnknownLink(_)) => {
+                (Response::Failed(Failure::UnknownLink), None)
+            }
+            UpdateState::Failed(_) => (Response::Failed(Failure::Other), None),
+        };
+        self.record_response(call, index, response, next_state);
+    }
+
+    fn record_refusal(&mut self, call: &mut Call, index: u32, error: &PublishError) {
+        let (response, next_state) = match error {
+            PublishError::Invalid(_) | PublishError::Equivocated | PublishError::KeyReused(_) => {
+                let node = call.environment.scenario.publications[index as usize].node;
+                call.violations
+                    .add(Promise::Liveness, format_args!("node {node} refused publication {index}: {error}"));
+                (Response::Rejected, None)
+            }
+            PublishError::UnknownLink(_) if call.environment.is_pruning() => {
+                (Response::Failed(Failure::UnknownLink), None)
+            }
+            PublishError::OutcomeUnknown { .. } => (Response::Failed(Failure::OutcomeUnknown), None),
+            _ => (Response::Refused, Some(State::Unsent)),
+        };
+        self.record_response(call, index, response, next_state);
+    }
+
+    /// A `next_state` of `None` ends the client's interest in the publication.
+    fn record_response(&mut self, call: &mut Call, index: u32, response: Response, next_state: Option<State>) {
+        let update = self.open.get_mut(&index).expect("a response belongs to an open publication");
+        let at = call.environment.to_schedule_time(call.time);
+        call.exchanges.push(match update.state {
+            // The requests of this iteration were sent before its responses.
+            State::Requested(start) => update.to_exchange(index, start, at + Duration::from_nanos(1), response),
+            _ => Exchange { links: None, ..update.to_exchange(index, at, at + Duration::from_nanos(1), response) },
+        });
+        match next_state {
+            Some(state) => update.state = state,
+            None => _ = self.open.remove(&index),
+        }
+        if next_state == Some(State::Unsent) {
+            self.unsent.insert(index);
+            self.retry_at = Some(call.time + RETRY_INTERVAL);
+        }
+    }
+
+    /// Returns `None` until this client has received every link of publication `index`.
+    fn create_request(&self, environment: &Environment, index: u32) -> Option<PublishRequest> {
+        let publication = &environment.scenario.publications[index as usize];
+        let find_id = |link: &u32| {
+            let catalog_index = (*self.received.get(*link as usize)?)?;
+            Some(MessageId(environment.catalog.read().messages()[catalog_index as usize].id.0))
+        };
+        let mut ids = publication.links.iter().map(find_id).collect::<Option<Vec<_>>>()?;
+        ids.extend(self.last_byzantine_id.filter(|_| publication.cites_byzantine));
+        let content_type = format_content_type(index);
+        Some(PublishRequest {
+            key_hash: KeyHash::from_key(content_type.as_bytes()),
+            links: ids.into_iter().map(|id| Link { id, update: None }).collect(),
+            content_type,
+            payload: environment.scenario.generate_payload(index),
+            may_queue: index % 2 == 1,
+            ..PublishRequest::default()
+        })
+    }
+}
+
+impl Update {
+    fn to_exchange(&self, update: u32, start: Duration, end: Duration, response: Response) -> Exchange {
+        let links = Some(self.request.links.iter().map(|link| Id(link.id.0)).collect());
+        Exchange { update, links, start, end, response }
+    }
+}
+
+fn get_due_time(environment: &Environment, index: u32) -> Nanos {
+    environment.origin + to_nanos(environment.scenario.publications[index as usize].at)
+}

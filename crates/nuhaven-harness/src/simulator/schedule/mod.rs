@@ -1,0 +1,86 @@
+//! Random schedules on small networks.
+
+mod faults;
+mod rosters;
+
+use std::time::Duration;
+
+use nuhaven_proto::engine::NodeState;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use super::{Action, Options, Simulation};
+use crate::checker::{Promise, TOTALITY_LIMIT};
+use crate::report::Report;
+use crate::scenario::{Scenario, create_rng};
+
+/// The share of the seeds that give a series of roster changes. The others give overlapping faults.
+const ROSTER_SERIES_SHARE: f64 = 0.35;
+const SUBSCRIBER_COUNT: usize = 2;
+
+/// Everything that one seed determines.
+pub struct Schedule {
+    pub scenario: Scenario,
+    pub options: Options,
+    /// In time order.
+    pub actions: Vec<(Duration, Action)>,
+    /// Names of the episodes, behaviors and other features in this schedule.
+    pub features: Vec<String>,
+    /// The nodes that must be ready at the end, without lag, problems or unsaved updates.
+    healthy_nodes: Vec<usize>,
+}
+
+impl Schedule {
+    pub fn from_seed(seed: u64) -> Self {
+        let mut rng = create_rng(seed, "schedule");
+        let mut schedule = match rng.random_bool(ROSTER_SERIES_SHARE) {
+            true => rosters::generate_schedule(rng, seed),
+            false => faults::generate_schedule(rng, seed),
+        };
+        schedule.options.subscriber_count = SUBSCRIBER_COUNT;
+        schedule.actions.sort_by_key(|(at, _)| *at);
+        schedule.features.sort_unstable();
+        schedule.features.dedup();
+        schedule
+    }
+
+    pub fn run(self) -> anyhow::Result<Report> {
+        tracing::info!(arguments = ?self.scenario.arguments, options = ?self.options);
+        let mut simulation = Simulation::new(self.scenario, self.options)?;
+        for (at, action) in &self.actions {
+            simulation.run_until(*at);
+            simulation.apply_action(action);
+        }
+        if !self.healthy_nodes.is_empty() {
+            simulation.wait_for_convergence();
+            simulation.run_for(TOTALITY_LIMIT);
+        }
+        let statuses =
+            Vec::from_iter(self.healthy_nodes.iter().map(|&node| (node, simulation.get_engine(node).get_status())));
+        let mut report = simulation.finish();
+        for (node, status) in statuses.into_iter().filter(|_| !report.exceeded_limits.contains(&2)) {
+            let (state, lag, problems, outbox_count) =
+                (status.state, status.lag, status.problems, status.outbox_messages);
+            if state != NodeState::Ready || !lag.is_zero() || !problems.is_empty() || outbox_count > 0 {
+                let message = format_args!(
+                    "node {node} ends in state {state:?} with lag {lag:?}, {outbox_count} unsaved updates and problems {problems:?}"
+                );
+                report.violations.add(Promise::Liveness, message);
+            }
+        }
+        Ok(report)
+    }
+}
+
+/// Returns the actions with which `node` and a clone of it take turns from `start_ms` to `end_ms`. One of them remains,
+/// and is restarted, because the other may have fenced it.
+fn list_clone_actions(rng: &mut ChaCha8Rng, node: usize, start_ms: u64, end_ms: u64) -> Vec<(u64, Action)> {
+    let mut switch_times = Vec::from_iter((0..rng.random_range(1..=4)).map(|_| rng.random_range(start_ms..=end_ms)));
+    switch_times.sort_unstable();
+    let switches = switch_times.into_iter().map(|at| (at, Action::SwitchClone { node }));
+    [(start_ms, Action::StartClone { node })]
+        .into_iter()
+        .chain(switches)
+        .chain([(end_ms, Action::EndClone { node })])
+        .collect()
+}
