@@ -15,6 +15,7 @@ impl Scenario {
             is_honest: nodes().map(|node| self.is_honest(node)).collect(),
             downlink_speeds: nodes().map(get_downlink_speed).collect(),
             is_pruning: self.arguments.retention_bytes.is_some(),
+            publish_limit: None,
             first_roster: Roster(nodes().map(|node| Some(self.derive_key(node).public_keys().signing)).collect()),
             events: events.collect(),
             updates: updates.collect(),

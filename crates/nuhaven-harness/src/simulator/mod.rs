@@ -21,6 +21,7 @@ mod options;
 mod packet_pool;
 mod results;
 mod schedule;
+mod scripting;
 mod socket;
 mod subscriber;
 mod throttle;

@@ -42,10 +42,10 @@ enum State {
     Accepted(OutboxId),
 }
 
-struct Update {
-    /// Fixed at the first attempt, so that a retry has the same content.
-    request: PublishRequest,
-    state: State,
+/// What a retry repeats.
+struct FirstAttempt {
+    unix_micros: u64,
+    link_ids: Vec<MessageId>,
 }
 
 #[derive(Default)]
@@ -55,14 +55,15 @@ pub struct Publisher {
     /// Publications that are due, and wait for their links or for a retry.
     unsent: BTreeSet<u32>,
     /// Requested publications without a final answer.
-    open: BTreeMap<u32, Update>,
+    open: BTreeMap<u32, State>,
+    first_attempts: FxHashMap<u32, FirstAttempt>,
     publications_by_key: FxHashMap<KeyHash, u32>,
     /// Publications whose state in the outbox may have changed.
     changed: BTreeSet<u32>,
     /// Results of lookups that are not durable yet.
     statuses: Vec<(u32, UpdateStatus)>,
     /// A crash makes the client repeat this request, as if it had lost the response.
-    last_saved: Option<(u32, PublishRequest)>,
+    last_saved: Option<u32>,
     retry_at: Option<Nanos>,
     requests: PublishRequests<u32>,
     /// For each publication, its catalog index once this client has received it.
@@ -80,7 +81,7 @@ impl Publisher {
     }
 
     pub fn is_idle(&self, environment: &Environment) -> bool {
-        self.open.is_empty() && self.unsent.iter().all(|index| self.create_request(environment, *index).is_none())
+        self.open.is_empty() && self.unsent.iter().all(|index| self.find_link_ids(environment, *index).is_none())
     }
 
     /// `started_at` is the origin of the process's monotonic clock.
@@ -101,27 +102,45 @@ impl Publisher {
 
     pub fn handle_disconnect(&mut self, at: Duration, exchanges: &mut Vec<Exchange>) {
         (self.requests, self.statuses) = Default::default();
-        self.open
-            .extend(self.last_saved.take().map(|(index, request)| (index, Update { request, state: State::Unsent })));
-        for (&index, update) in &mut self.open {
-            match update.state {
-                State::Accepted(_) if index % 2 == 1 => {
-                    self.changed.insert(index);
-                    continue;
+        for (index, state) in self.open.clone() {
+            match state {
+                State::Accepted(_) if index % 2 == 1 => _ = self.changed.insert(index),
+                State::Requested(_) => {
+                    exchanges.push(self.create_exchange(index, at, Response::Lost));
+                    self.queue_request(index);
                 }
-                State::Requested(start) => exchanges.push(update.to_exchange(index, start, at, Response::Lost)),
-                _ => {}
+                _ => self.queue_request(index),
             }
-            update.state = State::Unsent;
-            self.unsent.insert(index);
         }
+        self.last_saved.take().into_iter().for_each(|index| self.queue_request(index));
     }
 
     /// Call it if the node may have lost what it has accepted.
     pub fn repeat_accepted_requests(&mut self) {
-        for (&index, update) in self.open.iter_mut().filter(|(_, update)| matches!(update.state, State::Accepted(_))) {
-            update.state = State::Unsent;
-            self.unsent.insert(index);
+        Vec::from_iter(self.open.keys().copied()).into_iter().for_each(|index| self.request_publication(index));
+    }
+
+    /// Sends publication `index` for the first time or again, unless its request is waiting for a response.
+    pub fn request_publication(&mut self, index: u32) {
+        if !matches!(self.open.get(&index), Some(State::Requested(_))) {
+            self.queue_request(index);
+        }
+    }
+
+    /// Closes the connection of publication `index`, and neither repeats nor follows it.
+    pub fn cancel_publication(&mut self, at: Duration, index: u32, exchanges: &mut Vec<Exchange>) {
+        exchanges.push(self.create_exchange(index, at, Response::Lost));
+        self.requests.retain_connected(|other| *other != index);
+        self.scheduled.retain(|other| *other != index);
+        self.last_saved.take_if(|other| *other == index);
+        self.unsent.remove(&index);
+        self.open.remove(&index);
+    }
+
+    fn queue_request(&mut self, index: u32) {
+        self.unsent.insert(index);
+        if self.first_attempts.contains_key(&index) {
+            self.open.insert(index, State::Unsent);
         }
     }
 
@@ -136,15 +155,25 @@ impl Publisher {
         }
         self.retry_at = None;
         for index in std::mem::take(&mut self.unsent) {
-            let known = self.open.remove(&index).map(|update| update.request);
-            let Some(request) = known.or_else(|| self.create_request(environment, index)) else {
-                self.unsent.insert(index);
-                continue;
+            let first_attempt_micros = self.first_attempts.get(&index).map(|attempt| attempt.unix_micros);
+            if first_attempt_micros.is_none() {
+                let Some(link_ids) = self.find_link_ids(environment, index) else {
+                    self.unsent.insert(index);
+                    continue;
+                };
+                self.first_attempts.insert(index, FirstAttempt { unix_micros: call.now.unix_micros, link_ids });
+            }
+            let content_type = format_content_type(index);
+            let request = PublishRequest {
+                key_hash: KeyHash::from_key(content_type.as_bytes()),
+                links: self.first_attempts[&index].link_ids.iter().map(|&id| Link { id, update: None }).collect(),
+                content_type,
+                payload: environment.scenario.generate_payload(index),
+                first_attempt_micros,
+                may_queue: index % 2 == 1,
+                ..PublishRequest::default()
             };
-            let first_attempt_micros = request.first_attempt_micros.or(Some(call.now.unix_micros));
-            let state = State::Requested(environment.to_schedule_time(time));
-            self.open
-                .insert(index, Update { request: PublishRequest { first_attempt_micros, ..request.clone() }, state });
+            self.open.insert(index, State::Requested(environment.to_schedule_time(time)));
             self.publications_by_key.insert(request.key_hash, index);
             let timeout = if request.may_queue { Duration::ZERO } else { SAVE_TIMEOUT };
             self.requests.submit(call.engine, call.now, request, timeout, index);
@@ -176,7 +205,7 @@ impl Publisher {
         let durable_batch = call.engine.durable_batch();
         for (index, status) in Vec::from_iter(self.statuses.extract_if(.., |(_, status)| status.batch <= durable_batch))
         {
-            if self.open.get(&index).is_some_and(|update| matches!(update.state, State::Accepted(_))) {
+            if matches!(self.open.get(&index), Some(State::Accepted(_))) {
                 self.record_status(call, index, status);
             }
         }
@@ -184,7 +213,7 @@ impl Publisher {
 
     fn look_up_changed_updates(&mut self, call: &mut Call) {
         for index in std::mem::take(&mut self.changed) {
-            match self.open.get(&index).map(|update| update.state) {
+            match self.open.get(&index).copied() {
                 Some(State::Accepted(outbox_id)) => match call.engine.find_own_update(outbox_id.to_id()) {
                     Ok(Some(status)) => self.statuses.push((index, status)),
                     Ok(None) => self.record_response(call, index, Response::Failed(Failure::OutcomeUnknown), None),
@@ -208,7 +237,7 @@ impl Publisher {
             UpdateState::Queued => (Response::Queued(id), accepted),
             UpdateState::Pending => (Response::Pending(id), accepted),
             UpdateState::Saved => {
-                self.last_saved = Some((index, self.open[&index].request.clone()));
+                self.last_saved = Some(index);
                 (Response::Saved(id), None)
             }
             UpdateState::Failed(_) if status.is_provisional => {
@@ -247,48 +276,37 @@ impl Publisher {
 
     /// A `next_state` of `None` ends the client's interest in the publication.
     fn record_response(&mut self, call: &mut Call, index: u32, response: Response, next_state: Option<State>) {
-        let update = self.open.get_mut(&index).expect("a response belongs to an open publication");
-        let at = call.environment.to_schedule_time(call.time);
-        call.exchanges.push(match update.state {
-            // The requests of this iteration were sent before its responses.
-            State::Requested(start) => update.to_exchange(index, start, at + Duration::from_nanos(1), response),
-            _ => Exchange { links: None, ..update.to_exchange(index, at, at + Duration::from_nanos(1), response) },
-        });
+        // The requests of this iteration were sent before its responses.
+        let end = call.environment.to_schedule_time(call.time) + Duration::from_nanos(1);
+        call.exchanges.push(self.create_exchange(index, end, response));
         match next_state {
-            Some(state) => update.state = state,
-            None => _ = self.open.remove(&index),
-        }
+            Some(state) => self.open.insert(index, state),
+            None => self.open.remove(&index),
+        };
         if next_state == Some(State::Unsent) {
             self.unsent.insert(index);
             self.retry_at = Some(call.time + RETRY_INTERVAL);
         }
     }
 
+    /// Describes the request that waits for a response, or else a lookup.
+    fn create_exchange(&self, update: u32, end: Duration, response: Response) -> Exchange {
+        let Some(&State::Requested(start)) = self.open.get(&update) else {
+            return Exchange { update, links: None, start: end, end, response };
+        };
+        let links = Some(self.first_attempts[&update].link_ids.iter().map(|id| Id(id.0)).collect());
+        Exchange { update, links, start, end, response }
+    }
+
     /// Returns `None` until this client has received every link of publication `index`.
-    fn create_request(&self, environment: &Environment, index: u32) -> Option<PublishRequest> {
+    fn find_link_ids(&self, environment: &Environment, index: u32) -> Option<Vec<MessageId>> {
         let publication = &environment.scenario.publications[index as usize];
         let find_id = |link: &u32| {
             let catalog_index = (*self.received.get(*link as usize)?)?;
             Some(MessageId(environment.catalog.read().messages()[catalog_index as usize].id.0))
         };
-        let mut ids = publication.links.iter().map(find_id).collect::<Option<Vec<_>>>()?;
-        ids.extend(self.last_byzantine_id.filter(|_| publication.cites_byzantine));
-        let content_type = format_content_type(index);
-        Some(PublishRequest {
-            key_hash: KeyHash::from_key(content_type.as_bytes()),
-            links: ids.into_iter().map(|id| Link { id, update: None }).collect(),
-            content_type,
-            payload: environment.scenario.generate_payload(index),
-            may_queue: index % 2 == 1,
-            ..PublishRequest::default()
-        })
-    }
-}
-
-impl Update {
-    fn to_exchange(&self, update: u32, start: Duration, end: Duration, response: Response) -> Exchange {
-        let links = Some(self.request.links.iter().map(|link| Id(link.id.0)).collect());
-        Exchange { update, links, start, end, response }
+        let byzantine_id = self.last_byzantine_id.filter(|_| publication.cites_byzantine);
+        publication.links.iter().map(find_id).chain(byzantine_id.map(Some)).collect()
     }
 }
 
