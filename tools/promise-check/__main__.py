@@ -1,18 +1,19 @@
-"""Records client traffic while nodes fail, and checks the record against docs/promises.md."""
+"""Records client traffic while nodes fail, and has nuhaven-oracle judge the record."""
 
 import argparse
-import json
 import subprocess
 import sys
-from dataclasses import asdict
 from pathlib import Path
 
-from promise_check.checker import check_history
 from promise_check.connection import Connection
 from promise_check.federation import ROSTER_CHANGES, change_roster, load_nodes, prepare_federation, start_node
-from promise_check.history import FAULT_KINDS, Fault, load_history, parse_fault
-from promise_check.local import LOCAL_FAULT_KINDS, run_local
-from promise_check.recorder import Workload, record_history
+from promise_check.local import DEFAULT_FAULT_KINDS, LOCAL_FAULT_KINDS, run_local
+from promise_check.partitions import is_in_namespace, run_in_namespace
+from promise_check.publishers import Workload
+from promise_check.record import FAULT_KINDS, Fault, parse_fault, write_schedule
+from promise_check.recorder import record_history
+
+DEFAULT_ORACLE = Path(__file__).resolve().parents[2] / "target/release/nuhaven-oracle"
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -33,6 +34,7 @@ def create_parser() -> argparse.ArgumentParser:
         command.add_argument("--record", type=Path, required=True, help="the record directory")
     for command in (prepare, local):
         command.add_argument("--base-port", type=int, default=9400, help="each node uses two ports from here up")
+        command.add_argument("--joining-nodes", type=int, default=0, help="nodes that the first roster lacks")
         command.add_argument("--mtu", type=int, default=1280)
         command.add_argument(
             "--retention-mib",
@@ -49,6 +51,8 @@ def create_parser() -> argparse.ArgumentParser:
     for command in (record, local):
         command.add_argument("--duration", type=float, default=130, help="seconds of publishing")
         command.add_argument("--rate", type=float, default=300, help="messages per second, over all nodes")
+        command.add_argument("--max-payload-size", type=int, default=65536)
+        command.add_argument("--no-first-attempt", action="store_true", help="for nodes of release 0.6.0 or earlier")
         command.add_argument("--seed", type=int, default=1)
     prepare.add_argument("--hosts", nargs="+", required=True, help="host names or IPv4 addresses")
     prepare.add_argument("--nodes-per-host", type=int, default=3)
@@ -65,20 +69,18 @@ def create_parser() -> argparse.ArgumentParser:
     check.add_argument("--fault-file", type=Path, help="one --fault value per line")
     local.add_argument("--upgrade-from", type=Path, help="an earlier executable for the first third of --duration")
     local.add_argument("--nodes", type=int, default=10)
-    local.add_argument("--fault-kinds", nargs="*", choices=LOCAL_FAULT_KINDS, default=LOCAL_FAULT_KINDS)
+    local.add_argument("--fault-kinds", nargs="*", choices=LOCAL_FAULT_KINDS, default=DEFAULT_FAULT_KINDS)
     local.add_argument("--fault-interval", type=float, default=6, help="mean seconds between faults")
     for command in (check, local):
-        command.add_argument("--json", action="store_true", help="print every violation, as JSON")
+        command.add_argument("--json", action="store_true", help="print the verdict as JSON")
+        command.add_argument("--oracle", type=Path, default=DEFAULT_ORACLE, help="the nuhaven-oracle executable")
     return parser
 
 
-def print_verdict(record_directory: Path, faults: list[Fault] | None, as_json: bool) -> int:
-    verdict = check_history(load_history(record_directory, faults))
-    if as_json:
-        print(json.dumps(asdict(verdict)))
-    else:
-        print(verdict.format_text())
-    return verdict.get_exit_status()
+def print_verdict(arguments: argparse.Namespace, faults: list[Fault]) -> int:
+    write_schedule(arguments.record, faults)
+    command = [arguments.oracle, arguments.record, *(["--json"] if arguments.json else [])]
+    return subprocess.run(command, check=False).returncode
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -92,6 +94,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             arguments.mtu,
             arguments.listen_address,
             arguments.retention_mib,
+            arguments.joining_nodes,
         )
         print(f"prepared {len(hosts)} nodes in {arguments.federation}")
         return 0
@@ -119,14 +122,19 @@ def run_command(arguments: argparse.Namespace) -> int:
         return 0
     if arguments.command == "check":
         lines = arguments.fault + (arguments.fault_file.read_text("utf-8-sig").split() if arguments.fault_file else [])
-        faults = [parse_fault(line) for line in lines] if lines or arguments.fault_file else None
-        return print_verdict(arguments.record, faults, arguments.json)
-    workload = Workload(arguments.duration, arguments.rate, arguments.seed)
+        return print_verdict(arguments, [parse_fault(line) for line in lines])
+    if arguments.command == "local" and not arguments.oracle.is_file():
+        raise ValueError(f"--oracle {arguments.oracle} does not exist; run cargo build --release -p nuhaven-oracle")
+    if arguments.command == "local" and "partition" in arguments.fault_kinds and not is_in_namespace():
+        return run_in_namespace([sys.executable, *sys.argv])
+    workload = Workload(
+        arguments.duration, arguments.rate, arguments.seed, arguments.max_payload_size, not arguments.no_first_attempt
+    )
     arguments.record.mkdir(parents=True)
     if arguments.command == "record":
         record_history(arguments.federation, arguments.record, workload)
         return 0
-    return print_verdict(arguments.record, run_local(arguments, workload), arguments.json)
+    return print_verdict(arguments, run_local(arguments, workload))
 
 
 if __name__ == "__main__":

@@ -12,6 +12,8 @@ use serde::Deserialize;
 use crate::Violations;
 
 const TICK_MICROS: u64 = 10;
+/// The latest time that a [`Delivery`] can have.
+pub const MAX_TIME: Duration = Duration::from_micros(u32::MAX as u64 * TICK_MICROS);
 const INDEX_BITS: u32 = 18;
 const INCARNATION_BITS: u32 = 32;
 /// Even incarnations from this one on hold carriers.
@@ -61,7 +63,8 @@ pub struct Catalog {
 }
 
 /// The fields of a delivery record that may differ between nodes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Marks {
     pub is_late: bool,
     pub is_alias: bool,
@@ -95,6 +98,8 @@ pub struct Log {
     /// Keyed by index into `deliveries`.
     pub marks: BTreeMap<usize, Marks>,
     pub gaps: Vec<Gap>,
+    /// This many of the first `gaps` stand for what the node had pruned before the client started.
+    pub pruned_gap_count: usize,
 }
 
 /// A publish request, or a lookup of its update in the outbox, with the response.
@@ -149,7 +154,7 @@ pub struct SignedMessage {
 #[derive(Clone, Debug, Default)]
 pub struct NodeHistory {
     pub node: usize,
-    /// Logs that a disk loss ended, oldest first.
+    /// Logs whose cursor became invalid, oldest first.
     pub closed_logs: Vec<Log>,
     /// The whole delivery log, read by cursor. A restart continues it.
     pub log: Log,

@@ -7,6 +7,7 @@
 mod history;
 mod limits;
 mod reachability;
+mod record;
 mod rules;
 mod schedule;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use std::time::Duration;
 pub use history::*;
 pub use limits::{Limits, Period, SenderLimits};
 pub use reachability::{Outage, Reachability};
+pub use record::{RecordParser, read_record};
 pub use rules::{Recovery, Verdict, check_history};
 pub use schedule::{Event, Roster, Schedule, Update, get_quorum};
 pub use violations::{Promise, Violation, Violations};

@@ -19,7 +19,7 @@ pub struct Limits {
     pub senders: Vec<SenderLimits>,
     /// Limit 2: the periods in which a delivered update may be left with too few holders to spread.
     pub stranding_periods: Vec<Period>,
-    /// Whether the echo majorities of two roster versions need not overlap.
+    /// Whether the echo majorities of two roster versions need not overlap, or an upgrade has the same effect.
     pub has_steep_step: bool,
 }
 
@@ -55,8 +55,9 @@ pub struct Period {
 impl Limits {
     pub fn new(schedule: &Schedule, reachability: &Reachability) -> Self {
         let rosters = schedule.list_rosters();
-        let has_steep_step =
-            iter_pairs(&rosters).any(|(old, new)| old != new && !have_overlapping_majorities(old, new));
+        let has_steep_step = iter_pairs(&rosters)
+            .any(|(old, new)| old != new && !have_overlapping_majorities(old, new))
+            || schedule.events.iter().any(|(_, event)| *event == Event::Upgrade);
         let mut senders = vec![SenderLimits::default(); schedule.node_count()];
         let mut start_counts = vec![0; senders.len()];
         for (_, event) in &schedule.events {

@@ -113,7 +113,7 @@ impl State {
                 }
             }
             Event::ApplyRoster(node) => self.versions[*node] = self.latest_version,
-            Event::LoseDisk(_) | Event::DamageDisk(_) | Event::StealKey(_) => {}
+            Event::LoseDisk(_) | Event::DamageDisk(_) | Event::StealKey(_) | Event::Upgrade => {}
         }
     }
 

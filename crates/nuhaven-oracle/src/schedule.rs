@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::Message;
+use serde::Deserialize;
+
+use crate::{Id, Message};
 
 /// Nodes are numbered by their member id. All times are relative to the start of the schedule.
 #[derive(Clone, Debug, Default)]
@@ -13,6 +15,8 @@ pub struct Schedule {
     pub downlink_speeds: Vec<u64>,
     /// Whether some node's retention can end within the run.
     pub is_pruning: bool,
+    /// The time from the acceptance of an update to its first delivery, apart from outages of its sender.
+    pub publish_limit: Option<Duration>,
     /// Roster version 1.
     pub first_roster: Roster,
     /// In time order. Events with equal times apply in order.
@@ -31,7 +35,8 @@ pub struct Update {
     pub size: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Event {
     /// The nodes are killed, paused, or too slow for a time limit to apply.
     Suspend(Vec<usize>),
@@ -52,11 +57,21 @@ pub enum Event {
     SignRoster(Roster),
     /// An operator gives the latest version to the node.
     ApplyRoster(usize),
+    /// The nodes have signed messages of format 1, which are renumbered if they are carried.
+    Upgrade,
 }
 
 /// The Ed25519 key of each member id. It is `None` for a revoked member.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "Vec<Option<Id>>")]
 pub struct Roster(pub Vec<Option<[u8; 32]>>);
+
+/// A key has the same hex form as an id.
+impl From<Vec<Option<Id>>> for Roster {
+    fn from(keys: Vec<Option<Id>>) -> Self {
+        Self(keys.into_iter().map(|key| Some(key?.0)).collect())
+    }
+}
 
 /// Returns the voters that progress needs: all members but `b` Byzantine and `o` offline ones.
 pub fn get_quorum(member_count: usize) -> usize {
@@ -87,6 +102,19 @@ impl Schedule {
             _ => None,
         });
         [&self.first_roster].into_iter().chain(later).collect()
+    }
+}
+
+impl Event {
+    pub(crate) fn list_nodes(&self) -> Vec<usize> {
+        match self {
+            Self::Suspend(nodes) | Self::Resume(nodes) | Self::Partition(nodes) => nodes.clone(),
+            Self::CutLinks(links) => links.iter().flat_map(|&(first, second)| [first, second]).collect(),
+            Self::LoseDisk(node) | Self::DamageDisk(node) | Self::StealKey(node) | Self::ApplyRoster(node) => {
+                vec![*node]
+            }
+            Self::Heal | Self::SignRoster(_) | Self::Upgrade => Vec::new(),
+        }
     }
 }
 

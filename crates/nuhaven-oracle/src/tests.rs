@@ -297,6 +297,15 @@ fn accepted_update_is_delivered_unless_its_node_or_disk_is_gone() {
 }
 
 #[test]
+fn accepted_update_is_delivered_within_the_publish_limit() {
+    let mut fixture = Fixture::new();
+    fixture.assert_mutation(&[], |run| run.schedule.publish_limit = Some(to_time(180)));
+    fixture.schedule.publish_limit = Some(to_time(179));
+    fixture.assert_mutation(&[Latency], |_| {});
+    fixture.assert_mutation(&[], |run| run.add_events(200, [Event::Suspend(vec![0]), Event::Resume(vec![0])]));
+}
+
+#[test]
 fn reachable_node_delivers_within_the_time_limit() {
     let mut fixture = Fixture::new();
     fixture.assert_mutation(&[Totality], |run| run.logs[READER].truncate(SECOND));

@@ -29,6 +29,8 @@ pub enum Promise {
     Checkpoints,
     /// A gap covers only what no reachable member serves.
     Gaps,
+    /// An accepted update is delivered within the schedule's `publish_limit`.
+    Latency,
     /// A node exited, refused a valid request, or never delivered a reachable sender's update.
     Liveness,
 }

@@ -5,13 +5,16 @@ import http.client
 import json
 import socket
 import ssl
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from .federation import Node, get_roster_file
-from .history import NO_RESPONSE, NOT_SENT
+from .federation import Node, get_roster_file, record_applied_roster
 
+# Values of `status` for a request without an HTTP response.
+NOT_SENT = -1
+NO_RESPONSE = 0
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
 SOCKET_TIMEOUT_SECONDS = 5
 
@@ -46,17 +49,18 @@ class Connection:
                 self.https.connect()
             failure_status = NO_RESPONSE
             response = self.open_response(path, body, headers)
-            return Response(response.status, json.loads(response.read()), "Retry-After" in response.headers)
+            return Response(response.status, json.loads(response.read() or b"{}"), "Retry-After" in response.headers)
         except TRANSPORT_ERRORS:
             self.https.close()
             return Response(failure_status)
 
     def apply_roster(self, federation: Path, version: int) -> None:
-        roster = get_roster_file(federation, version).read_bytes()
+        roster, start = get_roster_file(federation, version).read_bytes(), time.time()
         response = self.open_response("/v1/roster", roster, {"Content-Type": "application/octet-stream"}, "PUT")
         body = response.read()
         if response.status != 200:
             raise RuntimeError(f"{self.node.name} refused roster version {version}: {response.status} {body!r}")
+        record_applied_roster(federation, start, version, self.node)
 
     def interrupt_read(self) -> None:
         """Unblocks another thread's read. A host that loses power does not close its connections."""

@@ -4,16 +4,19 @@ import json
 import re
 import shutil
 import subprocess
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 MANIFEST_NAME = "nodes.json"
-ROSTER_CHANGES = ("quota", "rotate", "revoke")
+APPLIED_ROSTERS_NAME = "applied-rosters.txt"
+ROSTER_CHANGES = ("quota", "rotate", "revoke", "add")
 PUBLIC_KEY_PREFIX = "nuhaven-node-1-"
 
 
 @dataclass(frozen=True)
 class Node:
+    # The member id.
+    index: int
     name: str
     host: str
     peer_port: int
@@ -30,6 +33,7 @@ class MemberKey:
 
     directory: str
     public_key: str
+    is_revoked: bool = False
 
     def get_signing_key(self) -> str:
         return self.public_key.removeprefix(PUBLIC_KEY_PREFIX)[:64]
@@ -78,6 +82,34 @@ def load_keys(federation: Path, version: int) -> dict[str, MemberKey]:
     return {name: MemberKey(**fields) for name, fields in keys.items()}
 
 
+def record_applied_roster(federation: Path, time: float, version: int, node: Node) -> None:
+    with (federation / APPLIED_ROSTERS_NAME).open("a") as file:
+        file.write(f"{time} {version} {node.index}\n")
+
+
+def list_applied_rosters(federation: Path) -> list[tuple[float, int, int]]:
+    """Returns the time, the version and the index of the receiving node."""
+    lines = map(str.split, (federation / APPLIED_ROSTERS_NAME).read_text().splitlines())
+    return [(float(time), int(version), int(index)) for time, version, index in lines]
+
+
+def list_members(federation: Path) -> list[Node]:
+    """Returns the active members of the latest applied roster."""
+    keys = load_keys(federation, get_applied_version(federation))
+    return [node for node in load_nodes(federation) if node.name in keys and not keys[node.name].is_revoked]
+
+
+def get_applied_version(federation: Path) -> int:
+    return max((version for _, version, _ in list_applied_rosters(federation)), default=1)
+
+
+def add_member(binary: Path, federation: Path, node: Node) -> MemberKey:
+    key = MemberKey(**json.loads((federation / node.name / "key.json").read_text()))
+    options = f"--name {node.name} --public-key {key.public_key} --address {node.host}:{node.peer_port} --quota hub"
+    run_program(federation, binary, f"roster add roster.bin {options}")
+    return key
+
+
 def sign_roster(binary: Path, federation: Path, version: int, keys: dict[str, MemberKey]) -> None:
     run_program(federation, binary, "roster sign roster.bin --yes --key authority.key")
     shutil.copy(federation / "roster.bin", get_roster_file(federation, version))
@@ -89,12 +121,19 @@ def change_roster(binary: Path, federation: Path, change: str, name: str) -> int
     binary = binary.resolve(strict=True)
     version = len(list(federation.glob("keys-*.json"))) + 1
     keys = load_keys(federation, version - 1)
-    if change == "rotate":
-        keys[name] = create_key(binary, federation, f"key-{version}")
-        command = f"rotate --public-key {keys[name].public_key}"
+    nodes = load_nodes(federation)
+    if change == "add":
+        if [name] != [node.name for node in nodes[len(keys) : len(keys) + 1]]:
+            raise ValueError(f"member {name!r} is not the first prepared node that roster version {version - 1} lacks")
+        keys[name] = add_member(binary, federation, nodes[len(keys)])
     else:
-        command = "revoke" if change == "revoke" else f"update --messages-per-second {10_000 + version}"
-    run_program(federation, binary, f"roster {command} --name {name} roster.bin")
+        command = f"update --messages-per-second {10_000 + version}"
+        if change == "rotate":
+            keys[name] = create_key(binary, federation, f"key-{version}")
+            command = f"rotate --public-key {keys[name].public_key}"
+        elif change == "revoke":
+            keys[name], command = replace(keys[name], is_revoked=True), "revoke"
+        run_program(federation, binary, f"roster {command} --name {name} roster.bin")
     sign_roster(binary, federation, version, keys)
     return version
 
@@ -107,8 +146,12 @@ def prepare_federation(
     mtu: int,
     listen_address: str,
     retention_mib: list[int],
+    joining_count: int,
 ) -> None:
-    """Creates one node for each element of `hosts`. No file in `directory` contains an absolute path."""
+    """Creates one node for each element of `hosts`. The first roster lacks the last `joining_count`.
+
+    No file in `directory` contains an absolute path.
+    """
     for host in hosts:
         if not re.fullmatch("[A-Za-z0-9][A-Za-z0-9.-]*", host):
             raise ValueError(f"host {host!r} is not a host name or an IPv4 address")
@@ -119,6 +162,7 @@ def prepare_federation(
     run_program(directory, binary, "roster create roster.bin --authority authority.key.pub")
     nodes = [
         Node(
+            index,
             f"member-{index:02}",
             host,
             base_port + 2 * index,
@@ -129,14 +173,11 @@ def prepare_federation(
         )
         for index, host in enumerate(hosts)
     ]
-    keys = {node.name: create_key(binary, directory, node.name) for node in nodes}
     for node in nodes:
-        run_program(
-            directory,
-            binary,
-            f"roster add roster.bin --name {node.name} --public-key {keys[node.name].public_key} "
-            f"--address {node.host}:{node.peer_port} --quota hub",
-        )
+        key = create_key(binary, directory, node.name)
+        (directory / node.name / "key.json").write_text(json.dumps(asdict(key)))
+    keys = {node.name: add_member(binary, directory, node) for node in nodes[: len(nodes) - joining_count]}
+    (directory / APPLIED_ROSTERS_NAME).touch()
     sign_roster(binary, directory, 1, keys)
     (directory / MANIFEST_NAME).write_text(json.dumps([asdict(node) for node in nodes], indent=1))
 

@@ -1,75 +1,49 @@
-"""Decodes and verifies signed headers, as docs/clients.md describes them."""
+"""Compares a delivery record with its signed header, as docs/clients.md describes it. The oracle verifies signatures."""
 
+import base64
 import struct
-from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
-from functools import cache
+from typing import Any
 
 from blake3 import blake3
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from .history import Delivery
-
-FIXED_FIELDS = struct.Struct("<17xHQQ16xI32sBBx")
+FIXED_FIELDS = struct.Struct("<B16xHQQ16xI32sBBB")
+FORMAT_2_FIELDS = struct.Struct("<B2xH16x")
 REFERENCE = struct.Struct("<10x32s")
-DIGEST_SIZE = 12
+PRIOR_IS_PREV, PRIOR_IS_ABSENT, PRIOR_IS_STATED = range(3)
+UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 
 
-def compute_digest(payload: bytes) -> str:
-    return str(blake3(payload).hexdigest(DIGEST_SIZE))
+def parse_micros(timestamp: str) -> int:
+    return (datetime.fromisoformat(timestamp) - UNIX_EPOCH) // timedelta(microseconds=1)
 
 
-@dataclass
-class Header:
-    id: str
-    sender_id: int
-    seq: int
-    timestamp: datetime
-    size: int
-    digest: str
-    prev: str | None
-    links: list[str]
-    content_type: str
+def list_signed_links(record: dict[str, Any]) -> list[str]:
+    return sorted(record["links"] + record.get("unverified_links", []))
 
 
-def decode_header(encoded: bytes) -> Header:
-    sender_id, seq, microseconds, size, payload_hash, prev_count, link_count = FIXED_FIELDS.unpack_from(encoded)
-    content_type_offset = FIXED_FIELDS.size + (prev_count + link_count) * REFERENCE.size
-    ids = [fields[0].hex() for fields in REFERENCE.iter_unpack(encoded[FIXED_FIELDS.size : content_type_offset])]
-    return Header(
-        id=blake3(encoded).hexdigest(),
-        sender_id=sender_id,
-        seq=seq,
-        timestamp=datetime.fromtimestamp(0, UTC) + timedelta(microseconds=microseconds),
-        size=size,
-        digest=payload_hash[:DIGEST_SIZE].hex(),
-        prev=ids[0] if prev_count else None,
-        links=ids[prev_count:],
-        content_type=encoded[content_type_offset:].decode(),
+def list_forged_fields(record: dict[str, Any]) -> list[str]:
+    """`record` must have its header. Its payload is compared if it has one."""
+    encoded = bytes.fromhex(record["header"])
+    version, sender_id, seq, micros, size, payload_hash, prev_count, link_count, type_size = FIXED_FIELDS.unpack_from(
+        encoded
     )
-
-
-@cache
-def is_signature_valid(signing_key: str, signature: bytes, message_id: str) -> bool:
-    try:
-        Ed25519PublicKey.from_public_bytes(bytes.fromhex(signing_key)).verify(signature, bytes.fromhex(message_id))
-    except InvalidSignature:
-        return False
-    return True
-
-
-def list_forged_fields(
-    record: Delivery, header: Header, signature: bytes, signing_keys: list[tuple[str, str]]
-) -> list[str]:
-    """`signing_keys` has the name and hex key of each member in the roster version of `record`, by member id."""
-    sender, signing_key = signing_keys[header.sender_id]
-    comparisons = {name: getattr(record, name) == getattr(header, name) for name in ("id", "seq", "prev", "size")} | {
-        "sender": record.sender == sender,
-        "payload": record.digest == header.digest,
-        "content_type": record.key == header.content_type,
-        "timestamp": datetime.fromisoformat(record.timestamp) == header.timestamp,
-        "links": record.list_signed_links() == sorted(header.links),
-        "signature": is_signature_valid(signing_key, signature, header.id),
+    offset, prior_kind = FIXED_FIELDS.size, PRIOR_IS_PREV
+    if version > 1:
+        prior_kind, _ = FORMAT_2_FIELDS.unpack_from(encoded, offset)
+        offset += FORMAT_2_FIELDS.size
+    end = offset + (prev_count + link_count + (prior_kind == PRIOR_IS_STATED)) * REFERENCE.size
+    ids = [fields[0].hex() for fields in REFERENCE.iter_unpack(encoded[offset:end])]
+    priors = {PRIOR_IS_PREV: ids[:prev_count], PRIOR_IS_ABSENT: [], PRIOR_IS_STATED: ids[-1:]}[prior_kind]
+    comparisons = {
+        "id": record["id"] == blake3(encoded).hexdigest(),
+        "sender_id": record["sender_id"] == sender_id,
+        "seq": int(record.get("origin_seq", record["seq"])) == seq,
+        "prev": record["prev"] == next(iter(priors), None),
+        "links": list_signed_links(record) == sorted(ids[prev_count : prev_count + link_count]),
+        "timestamp": parse_micros(record["timestamp"]) == micros,
+        "content_type": record["content_type"] == encoded[len(encoded) - type_size :].decode(),
+        "size": record["size"] == size,
+        "payload": "payload" not in record or blake3(base64.b64decode(record["payload"])).digest() == payload_hash,
     }
     return [name for name, is_equal in comparisons.items() if not is_equal]

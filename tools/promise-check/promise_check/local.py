@@ -13,11 +13,12 @@ from pathlib import Path
 
 from .connection import Connection
 from .federation import Node, change_roster, load_nodes, prepare_federation, start_node
-from .history import Fault
-from .recorder import Workload, record_history
-from .timing import get_max_absent_count
+from .partitions import set_partition
+from .publishers import Workload
+from .record import Fault
+from .recorder import record_history
 
-LOCAL_FAULT_KINDS = (
+DEFAULT_FAULT_KINDS = (
     "kill",
     "rotate",
     "pause",
@@ -33,6 +34,7 @@ LOCAL_FAULT_KINDS = (
     "immediate-wipe",
     "kill-all-wipe",
 )
+LOCAL_FAULT_KINDS = (*DEFAULT_FAULT_KINDS, "add", "remove", "partition")
 # A starved node runs for 2% of the time.
 STARVED_RUN_SECONDS = 0.004
 STARVED_STOP_SECONDS = 0.196
@@ -44,7 +46,9 @@ class FaultInjector:
         self.arguments = arguments
         self.federation = federation
         self.data_directory = data_directory
-        self.nodes = load_nodes(federation)
+        # The active members, and the nodes that may become members.
+        nodes = load_nodes(federation)
+        self.nodes, self.joining_nodes = nodes[: arguments.nodes], nodes[arguments.nodes :]
         self.generator = random.Random(arguments.seed)
         self.binary: Path = arguments.upgrade_from or arguments.binary
         self.upgrade_time = time.time() + arguments.duration / 3 if arguments.upgrade_from else 0
@@ -111,6 +115,29 @@ class FaultInjector:
         self.add_fault(kind, start, [member])
         self.start_nodes([member])
 
+    def add_member(self, recipient: Node) -> None:
+        if not self.joining_nodes:
+            raise ValueError("the fault kind add needs more --joining-nodes")
+        node, start = self.joining_nodes.pop(0), time.time()
+        self.roster_versions[node] = self.apply_change("add", node, recipient)
+        self.add_fault("stop", start, [node])
+        self.nodes.append(node)
+        self.start_nodes([node])
+
+    def remove_member(self, member: Node, recipient: Node, downtime: float) -> None:
+        self.apply_change("revoke", member, recipient)
+        time.sleep(downtime)
+        self.kill_nodes([member])
+        self.nodes.remove(member)
+        self.backups.pop(member, None)
+
+    def partition_nodes(self, nodes: list[Node], duration: float) -> None:
+        start = time.time()
+        set_partition(nodes)
+        time.sleep(duration)
+        set_partition([])
+        self.add_fault("partition", start, nodes)
+
     def starve_node(self, node: Node, duration: float) -> None:
         start = time.time()
         while time.time() < start + duration:
@@ -135,7 +162,7 @@ class FaultInjector:
 
     def inject_fault(self, kind: str) -> None:
         shuffled = self.generator.sample(self.nodes, len(self.nodes))
-        minority = shuffled[: self.generator.randint(1, max(1, get_max_absent_count(len(shuffled))))]
+        minority = shuffled[: self.generator.randint(1, max(1, len(shuffled) // 5 + len(shuffled) // 10))]
         downtime = self.generator.uniform(0, 3)
         if kind in ("kill", "kill-all"):
             self.restart_nodes("kill", minority if kind == "kill" else shuffled, downtime)
@@ -143,6 +170,12 @@ class FaultInjector:
             self.apply_change(kind, shuffled[0], shuffled[-1])
         elif kind in ("rotate", "revoke"):
             self.replace_key(kind, shuffled[0], shuffled[-1], downtime)
+        elif kind == "add":
+            self.add_member(shuffled[0])
+        elif kind == "remove":
+            self.remove_member(shuffled[0], shuffled[-1], downtime)
+        elif kind == "partition":
+            self.partition_nodes(shuffled[: self.generator.randint(1, len(shuffled) // 2)], 1 + downtime)
         elif kind == "starve":
             self.starve_node(shuffled[0], 6 + 2 * downtime)
         elif kind == "wipe":
@@ -187,10 +220,17 @@ class FaultInjector:
 def run_local(arguments: argparse.Namespace, workload: Workload) -> list[Fault]:
     with tempfile.TemporaryDirectory(dir=arguments.record) as temporary_directory:
         federation = Path(temporary_directory) / "federation"
-        hosts = ["127.0.0.1"] * arguments.nodes
+        hosts = ["127.0.0.1"] * (arguments.nodes + arguments.joining_nodes)
         binary = arguments.upgrade_from or arguments.binary
         prepare_federation(
-            binary, federation, hosts, arguments.base_port, arguments.mtu, "127.0.0.1", arguments.retention_mib
+            binary,
+            federation,
+            hosts,
+            arguments.base_port,
+            arguments.mtu,
+            "127.0.0.1",
+            arguments.retention_mib,
+            arguments.joining_nodes,
         )
         injector = FaultInjector(arguments, federation, Path(temporary_directory) / "data")
         workload = replace(workload, upgrade_time=injector.upgrade_time)

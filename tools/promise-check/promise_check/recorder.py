@@ -1,6 +1,5 @@
 """Runs one client process per node, waits for the nodes to converge, and reads their final logs."""
 
-import json
 import multiprocessing
 import os
 import random
@@ -10,36 +9,21 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
-from .clients import POLL_INTERVAL_SECONDS, NodeClients
 from .connection import Connection
-from .federation import MANIFEST_NAME, load_nodes
-from .history import EventWriter
-from .saturation import record_load
-from .timing import GAP_TIMEOUT_SECONDS
+from .federation import MANIFEST_NAME, get_applied_version, list_members, load_keys, load_nodes
+from .publishers import Publishers, Workload
+from .readers import POLL_INTERVAL_SECONDS, Readers
+from .record import RecordWriter, write_run
 
 PUBLISHERS_PER_NODE = 24
 CHECKPOINT_CLIENT_COUNT = 3
-CONVERGENCE_TIMEOUT_SECONDS = GAP_TIMEOUT_SECONDS + 30
+CONVERGENCE_TIMEOUT_SECONDS = 90
 # Longer than the totality limit plus the latency limit, so an undelivered message is overdue at the final read.
 QUIESCENCE_SECONDS = 8
-
-
-@dataclass(frozen=True)
-class Workload:
-    duration: float
-    rate: float
-    seed: int
-    # The Unix time until which the nodes run an earlier release.
-    upgrade_time: float = 0
-
-    def __post_init__(self) -> None:
-        if self.duration <= 0 or self.rate <= 0:
-            raise ValueError(f"duration {self.duration} and rate {self.rate} must be positive")
 
 
 def wait_until(condition: Callable[[], bool], timeout: float) -> bool:
@@ -63,32 +47,36 @@ def abort_process(failure: threading.ExceptHookArgs) -> None:
     os._exit(2)
 
 
-def run_clients(
-    federation: Path, directory: Path, node_index: int, workload: Workload, federation_id: str, converged: Event
-) -> None:
+def run_clients(federation: Path, directory: Path, node_index: int, workload: Workload, converged: Event) -> None:
     threading.excepthook = abort_process
     nodes = load_nodes(federation)
     node = nodes[node_index]
-    writer = EventWriter(directory / f"{node.name}.jsonl")
-    clients = NodeClients(federation, node, writer, workload.upgrade_time)
-    start_thread(clients.follow_cursor)
-    start_thread(clients.run_prober)
-    if node_index < CHECKPOINT_CLIENT_COUNT:
-        generator = random.Random(f"{workload.seed} {node.name}")
-        start_thread(partial(clients.follow_checkpoint, f"checkpoint-{node_index}", nodes, federation_id, generator))
-    # Senders have the weights 1, 2 and 3 in turn.
+    writer = RecordWriter(directory / f"{node.name}.jsonl")
+    publishers = Publishers(federation, node, writer, workload, any(node.retention_mib for node in nodes))
+    readers = Readers(federation, node, writer, workload.upgrade_time, publishers.delivered_ids)
+    start_thread(readers.follow_cursor)
+    start_thread(readers.run_prober)
+    follow_checkpoint = partial(readers.follow_checkpoint, random.Random(f"{workload.seed} {node.name}"))
+    subscribers = [start_thread(follow_checkpoint)] if node_index < CHECKPOINT_CLIENT_COUNT else []
+    # Senders have the weights 1, 2 and 3 in turn. The members of the first roster share the rate.
     weights = [1 + index % 3 for index in range(len(nodes))]
-    rate = workload.rate * weights[node_index] / sum(weights) / PUBLISHERS_PER_NODE
+    rate = workload.rate * weights[node_index] / sum(weights[: len(load_keys(federation, 1))]) / PUBLISHERS_PER_NODE
     end_time = time.time() + workload.duration
-    start_thread(partial(record_load, writer, node.name, end_time))
     generators = [random.Random(f"{workload.seed} {node.name} {index}") for index in range(PUBLISHERS_PER_NODE)]
-    for thread in [start_thread(partial(clients.run_publisher, generator, rate, end_time)) for generator in generators]:
+    for thread in [
+        start_thread(partial(publishers.run_publisher, generator, rate, end_time)) for generator in generators
+    ]:
         thread.join()
     converged.wait()
-    clients.read_final_log()
-    clients.read_outbox()
-    wait_until(clients.have_subscribers_caught_up, 20)
-    clients.stopped.set()
+    if not wait_until(readers.has_read_log, CONVERGENCE_TIMEOUT_SECONDS):
+        writer.write_violation("totality", f"the cursor client of {node.name} does not reach the end of the log")
+    readers.stopped.set()
+    for thread in subscribers:
+        thread.join()
+    if node in list_members(federation):
+        publishers.read_outbox()
+        if (outcome := readers.read_final_log()) != "complete":
+            writer.write_violation("durability", f"the final read of {node.name} ended as {outcome}")
     # The lock stays held so that the daemon threads cannot write to the closed file.
     writer.lock.acquire()
     writer.file.close()
@@ -96,28 +84,26 @@ def run_clients(
     os._exit(0)
 
 
-def wait_for_convergence(connections: list[Connection]) -> bool:
-    """Waits until all nodes have reported one unchanged checkpoint for QUIESCENCE_SECONDS."""
-    previous_checkpoints: set[str] = set()
+def wait_for_quiescence(connections: list[Connection]) -> bool:
+    """Waits until all nodes are ready, and their logs have not grown for QUIESCENCE_SECONDS."""
+    previous_cursors: list[str | None] = []
     change_time = time.time()
 
-    def has_converged() -> bool:
-        nonlocal previous_checkpoints, change_time
-        checkpoints = {
-            json.dumps(connection.send_request("/v1/checkpoint").body.get("checkpoint")) for connection in connections
-        }
-        if checkpoints != previous_checkpoints or len(checkpoints) > 1 or "null" in checkpoints:
-            previous_checkpoints, change_time = checkpoints, time.time()
+    def is_quiescent() -> bool:
+        nonlocal previous_cursors, change_time
+        cursors = [connection.send_request("/v1/checkpoint").body.get("cursor") for connection in connections]
+        if cursors != previous_cursors or None in cursors:
+            previous_cursors, change_time = cursors, time.time()
         return time.time() - change_time > QUIESCENCE_SECONDS
 
-    return wait_until(has_converged, CONVERGENCE_TIMEOUT_SECONDS)
+    return wait_until(is_quiescent, CONVERGENCE_TIMEOUT_SECONDS)
 
 
 def record_history(
     federation: Path, directory: Path, workload: Workload, inject_faults: Callable[[float], None] | None = None
 ) -> None:
     """`inject_faults` runs during the workload and receives its end time."""
-    connections = [Connection(federation, node) for node in load_nodes(federation)]
+    connections = [Connection(federation, node) for node in list_members(federation)]
     shutil.copy(federation / MANIFEST_NAME, directory)
 
     def list_unready_nodes() -> list[str]:
@@ -134,11 +120,12 @@ def record_history(
     processes = [
         context.Process(
             target=run_clients,
-            args=(federation, directory, index, workload, checkpoint["federation"], converged),
+            args=(federation, directory, index, workload, converged),
             daemon=True,
         )
-        for index in range(len(connections))
+        for index in range(len(load_nodes(federation)))
     ]
+    start_time = time.time()
     for process in processes:
         process.start()
     end_time = time.time() + workload.duration
@@ -146,8 +133,17 @@ def record_history(
     if inject_faults:
         inject_faults(end_time)
     time.sleep(max(0, end_time - time.time()))
-    if not wait_for_convergence(connections):
-        print(f"checkpoints did not converge within {CONVERGENCE_TIMEOUT_SECONDS} s", file=sys.stderr)
+    connections = [Connection(federation, node) for node in list_members(federation)]
+    writer = RecordWriter(directory / "operator.jsonl")
+    with writer.file:
+        if not wait_for_quiescence(connections):
+            writer.write_violation("liveness", f"the logs still change after {CONVERGENCE_TIMEOUT_SECONDS} s")
+        for connection in connections:
+            status = connection.send_request("/v1/status").body
+            actual = (status.get("state"), status.get("roster_version"))
+            if actual != ("ready", get_applied_version(federation)):
+                writer.write_violation("liveness", f"{connection.node.name} ends with the state and roster {actual}")
+    write_run(federation, directory, start_time, time.time(), workload.upgrade_time)
     if not all(process.is_alive() for process in processes):
         raise RuntimeError("a client process exited before the final read, so the record is incomplete")
     converged.set()

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 
 use super::Context;
-use crate::{Gap, Log, Marks, Message, Promise, Seq, Violations};
+use crate::{Event, Gap, Log, Marks, Message, NodeHistory, Promise, Seq, Violations};
 
 /// The state of one log before the delivery at `position`.
 struct LogChecker<'a> {
@@ -30,6 +30,17 @@ pub(super) fn check_log(context: &Context, reader: &str, log: &Log, violations: 
         let marks = marks.next_if(|(marked, _)| **marked == position).map_or(&no_marks, |(_, marks)| marks);
         checker.position = position;
         checker.check_delivery(delivery.message as usize, marks);
+    }
+}
+
+/// A cursor stays valid unless its node loses its disk or prunes.
+pub(super) fn check_cursors(context: &Context, node: &NodeHistory, violations: &mut Violations) {
+    let losses = context.schedule.events.iter().filter(|(_, event)| *event == Event::LoseDisk(node.node));
+    for (rank, log) in node.logs().enumerate().filter(|_| !context.schedule.is_pruning) {
+        if log.pruned_gap_count > 0 || losses.clone().filter(|(at, _)| *at <= log.opened_at).count() < rank {
+            let text = format_args!("node {} lacked a part of its log at {:.3?}", node.node, log.opened_at);
+            violations.add(Promise::Durability, text);
+        }
     }
 }
 

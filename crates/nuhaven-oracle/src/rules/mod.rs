@@ -26,7 +26,7 @@ pub struct Verdict {
     pub max_totality_time: Duration,
     /// For each message of the catalog, the time from which its totality limit runs, or [`NEVER`].
     pub totality_starts: Vec<Duration>,
-    /// The requested updates that need not be delivered, because they have failed or wait for a stranded message.
+    /// The requested updates that no node has delivered, and that none has to.
     pub abandoned_updates: Vec<u32>,
 }
 
@@ -59,6 +59,7 @@ pub fn check_history(schedule: &Schedule, history: &History) -> Verdict {
             logs::check_log(&context, &format!("node {}", node.node), log, &mut verdict.violations);
             gaps::check_gaps(&context, node.node, log, &mut verdict.violations);
         }
+        logs::check_cursors(&context, node, &mut verdict.violations);
         publishing::check_requests(&context, node, totality.has_stranded_message(), &mut verdict);
         totality.check_node(node, &mut verdict);
         verdict

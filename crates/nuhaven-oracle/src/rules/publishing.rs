@@ -37,12 +37,17 @@ pub(super) fn check_requests(context: &Context, node: &NodeHistory, has_stranded
     }
     for (&update, exchanges) in &exchanges_by_update {
         checker.check_responses(update, exchanges);
-        if !has_stranded_message {
-            checker.check_progress(update, exchanges);
-        }
-        let has_failed = exchanges.last().is_some_and(|(_, last)| matches!(last.response, Response::Failed(_)));
-        if (has_failed || has_stranded_message) && context.update_messages[update as usize].is_empty() {
-            verdict.abandoned_updates.push(update);
+        if context.update_messages[update as usize].is_empty() {
+            match checker.find_obligation(exchanges).filter(|_| !has_stranded_message) {
+                Some(Exchange { end, response, .. }) => {
+                    let text = format_args!(
+                        "update {update} of node {} was {response:?} at {end:.3?}, and is never delivered",
+                        node.node
+                    );
+                    checker.violations.add(Promise::Liveness, text);
+                }
+                None => verdict.abandoned_updates.push(update),
+            }
         }
     }
     if !context.get_sender_limits(node.node).is_untrusted {
@@ -140,24 +145,18 @@ impl RequestChecker<'_> {
         self.violations.add(promise, format_args!("node {node} saved update {update} as {id:?}, which {problem}"));
     }
 
-    /// An update that a reachable node has accepted, or that its client still requests, is delivered or has failed.
-    fn check_progress(&mut self, update: u32, exchanges: &[(usize, &Exchange)]) {
+    /// An update must be delivered if a reachable node holds it, or if its client still requests it. Returns that response.
+    fn find_obligation<'b>(&self, exchanges: &[(usize, &'b Exchange)]) -> Option<&'b Exchange> {
         let (context, node) = (self.context, self.node.node);
-        let Some((_, last)) = exchanges.iter().rfind(|(_, exchange)| exchange.response != Response::Lost) else {
-            return;
-        };
-        let is_open = matches!(last.response, Response::Queued(_) | Response::Pending(_) | Response::Refused);
-        if is_open
-            && !self.has_lost_data(last.start, NEVER)
-            && context.reachability.has_returned(node)
-            && !context.get_sender_limits(node).is_untrusted
-            && context.update_messages[update as usize].is_empty()
-        {
-            let Exchange { end, response, .. } = last;
-            let text =
-                format_args!("update {update} of node {node} was {response:?} at {end:.3?}, and is never delivered");
-            self.violations.add(Promise::Liveness, text);
-        }
+        let is_state = |exchange: &&Exchange| !matches!(exchange.response, Response::Lost | Response::Refused);
+        let last_state = exchanges.iter().map(|(_, exchange)| *exchange).rfind(is_state);
+        let held = last_state.filter(|last| {
+            matches!(last.response, Response::Queued(_) | Response::Pending(_))
+                && !self.has_lost_data(last.start, NEVER)
+        });
+        let refused = exchanges.last().map(|(_, last)| *last).filter(|last| last.response == Response::Refused);
+        held.or(refused)
+            .filter(|_| context.reachability.has_returned(node) && !context.get_sender_limits(node).is_untrusted)
     }
 
     /// A node signs an update again only after it has lost it or has reported its failure.

@@ -1,10 +1,10 @@
 //! Every reachable node delivers what one honest node has delivered, within a time limit.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use super::{Context, Verdict};
-use crate::{GAP_DEADLINE, Log, NEVER, NodeHistory, Outage, Promise, TOTALITY_LIMIT};
+use crate::{Exchange, GAP_DEADLINE, Log, NEVER, NodeHistory, Outage, Promise, Response, TOTALITY_LIMIT};
 
 /// Bytes that live traffic takes on a link per payload byte.
 const INGRESS_RATIO: f64 = 1.75;
@@ -31,9 +31,8 @@ pub(super) struct Totality<'a> {
     has_stranded_message: bool,
 }
 
-/// Returns when a node must hold a message that exists since `since`. Each outage comes with its catch-up limit.
-fn compute_deadline(since: Duration, outages: &[(Outage, Duration)]) -> Duration {
-    let mut deadline = since.saturating_add(TOTALITY_LIMIT);
+/// Postpones `deadline` past each outage that starts before it. Each outage comes with its catch-up limit.
+fn compute_deadline(mut deadline: Duration, outages: &[(Outage, Duration)]) -> Duration {
     for (outage, limit) in outages {
         if outage.start <= deadline {
             deadline = deadline.max(outage.end.saturating_add(*limit));
@@ -107,6 +106,34 @@ impl<'a> Totality<'a> {
     pub fn check_node(&self, node: &NodeHistory, verdict: &mut Verdict) {
         let close_times = node.logs().skip(1).map(|log| log.opened_at).chain([self.context.history.end]);
         node.logs().zip(close_times).for_each(|(log, closed_at)| self.check_log(node, log, closed_at, verdict));
+        self.context.schedule.publish_limit.into_iter().for_each(|limit| self.check_latencies(node, limit, verdict));
+    }
+
+    fn check_latencies(&self, node: &NodeHistory, limit: Duration, verdict: &mut Verdict) {
+        let context = self.context;
+        let outage_limit = limit + GAP_DEADLINE * u32::from(context.schedule.is_pruning);
+        let outages =
+            Vec::from_iter(context.reachability.outages[node.node].iter().map(|outage| (*outage, outage_limit)));
+        // A request after a disk loss or a failure may be a new acceptance, so the last one counts.
+        let is_acceptance = |exchange: &&Exchange| {
+            exchange.links.is_some()
+                && matches!(exchange.response, Response::Queued(_) | Response::Pending(_) | Response::Saved(_))
+        };
+        let mut start_times = BTreeMap::new();
+        for exchange in node.exchanges.iter().filter(is_acceptance) {
+            let Some(&index) = context.update_messages[exchange.update as usize].first() else { continue };
+            if exchange.start <= context.first_times[index as usize] {
+                start_times.insert(index as usize, exchange.start);
+            }
+        }
+        for (index, start) in start_times {
+            let (message, first_time) = (&context.messages[index], context.first_times[index]);
+            if first_time > compute_deadline(start + limit, &outages) && !context.limits.may_lose_updates() {
+                let text =
+                    format_args!("{message} was requested at {start:.3?}, and first delivered at {first_time:.3?}");
+                verdict.violations.add(Promise::Latency, text);
+            }
+        }
     }
 
     fn check_log(&self, observed: &NodeHistory, log: &Log, closed_at: Duration, verdict: &mut Verdict) {
@@ -141,7 +168,8 @@ impl<'a> Totality<'a> {
             std::cell::LazyCell::new(|| HashSet::<_>::from_iter(observed.iter_confirmations().map(|(_, id)| id)));
         for (index, message) in context.messages.iter().enumerate() {
             let (first_time, time) = (context.first_times[index], times[index]);
-            let deadline = compute_deadline(self.starts[index].max(log.opened_at), &limits);
+            let deadline =
+                compute_deadline(self.starts[index].max(log.opened_at).saturating_add(TOTALITY_LIMIT), &limits);
             let used_time = (time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline);
             verdict.max_totality_time = verdict.max_totality_time.max(used_time);
             if time.min(closed_at) <= deadline {
