@@ -177,12 +177,13 @@ impl Context {
         let content = Content { key_hash: KeyHash(self.rng.random()), payload, ..Content::default() };
         let route =
             self.topology.get_route(self.rng.random_range(0..self.topology.stripe_count()), self.own_id.index());
-        let timestamp_micros = self.topology.adjust_timestamp(self.now.unix_micros, route);
+        let (timestamp_micros, route_hint) = (self.now.unix_micros, route as u16);
         Draft {
             federation: self.roster.federation,
             slot,
             prev: self.tip,
             timestamp_micros,
+            route_hint,
             content,
             ..Draft::default()
         }

@@ -86,7 +86,7 @@ fn create_frame_request(context: &mut Context, kind: StreamKind) -> Packet {
 /// Asks a member for its votes and its stripe, whether or not it is in this node's sample, and claims to have restarted.
 pub fn send_subscription(context: &mut Context) {
     let (peer, roster) = (context.choose_honest_member(), context.roster_summary);
-    let probe = Probe { nonce: 0, roster, stream: context.rng.random(), is_recovering: true };
+    let probe = Probe { nonce: 0, roster, stream: context.rng.random() };
     context.counters.increment("subscriptions");
     for packet in [create_frame_request(context, StreamKind::Votes), Packet::Probe(probe), Packet::Attach] {
         context.send_packet(peer, &packet);

@@ -10,7 +10,6 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::context::Context;
-use super::forge::forge_message;
 use super::node::Attack;
 use super::votes::{Binding, VoteBatch, create_answers};
 use crate::scenario::derive_seed;
@@ -81,8 +80,6 @@ impl Attack for FalseFrontiers {
 }
 
 fn create_probe_reply(context: &mut Context, peer: MemberId, probe: &Probe) -> ProbeReply {
-    // A node that believed this header would have no incarnation left.
-    let last_slot = Slot { sender: peer, seq: Seq::new(context.roster.version, u32::MAX, 0) };
     let version = [context.roster.version, context.roster.version + 1, u16::MAX][peer.index() % 3];
     let digest = if peer.index().is_multiple_of(2) { context.roster_summary.digest } else { Default::default() };
     ProbeReply {
@@ -91,7 +88,6 @@ fn create_probe_reply(context: &mut Context, peer: MemberId, probe: &Probe) -> P
         position: context.votes.get_position(peer).map(|position| StreamPosition { number: u64::MAX, ..position }),
         is_voting: true,
         evidence_digest: context.rng.random(),
-        latest_header: probe.is_recovering.then(|| forge_message(context, last_slot).header().bytes().clone()),
     }
 }
 

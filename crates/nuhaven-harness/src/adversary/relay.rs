@@ -150,7 +150,7 @@ impl Attack for ChildCapture {
                 context.publish_message(message);
                 continue;
             }
-            draft.timestamp_micros = context.topology.adjust_timestamp(draft.timestamp_micros, route);
+            draft.route_hint = route as u16;
             let message = context.extend_chain(&draft);
             send_to_subtrees(context, &message, 50);
             for root in context.topology.get_roots(route).to_vec() {

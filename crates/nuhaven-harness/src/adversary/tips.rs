@@ -112,7 +112,7 @@ impl Attack for WithheldBursts {
             // One route per sender leaves out the same nodes for its whole chain.
             let (mut draft, route) =
                 (context.create_draft(4096), context.own_id.index() % context.topology.route_count());
-            draft.timestamp_micros = context.topology.adjust_timestamp(draft.timestamp_micros, route);
+            draft.route_hint = route as u16;
             let message = context.extend_chain(&draft);
             send_to_subtrees(context, &message, 75);
             self.handle_colluder_message(context, &message);

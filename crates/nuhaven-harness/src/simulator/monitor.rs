@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::Header;
+use nuhaven_proto::recorded::RecordedUpdates;
 use nuhaven_proto::storage::{Record, Recovered, Storage};
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
 use nuhaven_proto::wire::{self, Frame, PendingSenders, StreamPosition, TagKey, TagSize};
@@ -120,8 +121,8 @@ pub struct Monitor {
     committed_batch: u64,
     /// Changes with their batch numbers, in append order.
     unsynced: Vec<(u64, Change)>,
-    /// The incarnations that this process has opened.
-    own_chains: Vec<Slot>,
+    /// Of the appended records.
+    recorded: RecordedUpdates,
     /// The durable votes of earlier processes. A log need not keep them once their slot is delivered.
     former_votes: FxHashMap<MessageRef, Votes>,
     /// Of all processes.
@@ -158,7 +159,15 @@ impl Monitor {
         self.record_former_votes();
         let previous = std::mem::take(self);
         let Self { violations, checked_vote_count, member, former_votes, grounds, .. } = previous;
-        *self = Self { violations, checked_vote_count, member, former_votes, grounds, ..Self::default() };
+        *self = Self {
+            violations,
+            checked_vote_count,
+            member,
+            former_votes,
+            grounds,
+            recorded: recovered.recorded.clone(),
+            ..Self::default()
+        };
         recovered.frontier.chains().for_each(|chain| self.add_change(Change::Frontier(chain.last, chain.last_id)));
         recovered.messages.iter().for_each(|header| self.add_change(Change::Message(header.clone())));
         recovered.votes.iter().for_each(|(reference, votes)| self.add_change(Change::Votes(*reference, *votes)));
@@ -197,13 +206,17 @@ impl Monitor {
                 Change::Votes(reference, votes)
             }
             Record::Delivery(header, _) => {
+                self.recorded.record_delivery(header);
                 self.grounds.deliveries.insert(header.reference());
                 self.record_commit(header.reference());
                 Change::Frontier(header.slot(), Some(header.id()))
             }
             Record::Discard(reference) => Change::Discard(reference),
-            Record::Gap(gap) => Change::Frontier(gap.last, gap.last_id),
-            Record::Incarnation(seq) => return self.own_chains.push(Slot { sender: self.member, seq }),
+            Record::Gap(gap) => {
+                self.recorded.record_gap(gap);
+                Change::Frontier(gap.last, gap.last_id)
+            }
+            Record::UpdateGap(gap) => return self.recorded.record_update_gap(gap),
             _ => return,
         };
         self.add_change(change);
@@ -246,7 +259,9 @@ impl Monitor {
             Class::Inject | Class::Push | Class::Pull => {
                 let Ok(header) = Header::decode(transmit.bytes.clone()) else { return };
                 let reference = header.reference();
-                if self.own_chains.contains(&reference.slot.chain()) && !self.durable.headers.contains_key(&reference) {
+                let is_durable =
+                    self.durable.headers.contains_key(&reference) || self.durable.frontier.contains(reference.slot);
+                if transmit.class == Class::Inject && reference.slot.sender == self.member && !is_durable {
                     self.add_violation(
                         Promise::Durability,
                         format_args!("sent its own {reference:?} before its fsync"),
@@ -396,8 +411,12 @@ impl Monitor {
 
     fn check_echo(&mut self, reference: MessageRef, storage: &mut dyn Storage) {
         let log = &self.appended;
-        let mut is_other_id = |cited: MessageRef| storage.get_delivered_id(cited.slot).is_some_and(|id| id != cited.id);
-        let lacks_link = |header: &Header| header.links().any(|link| !log.frontier.contains(link.slot));
+        let mut is_other_id = |cited: MessageRef| {
+            storage.get_delivered_id(cited.slot).is_some_and(|id| id != cited.id)
+                && storage.find_update(cited.id).is_none()
+        };
+        let is_recorded = |slot| self.recorded.is_below_end(slot) || self.recorded.is_below_carrier_gap(slot);
+        let lacks_link = |header: &Header| header.links().any(|link| !is_recorded(link.slot));
         let is_unchecked = self.has_searched && log.headers.get(&reference).is_some_and(lacks_link);
         let lacks_echo =
             |prev: MessageRef| !log.has_votes(prev, Votes::ECHO) && !self.is_skipped_prev(prev.slot, Some(prev.id));

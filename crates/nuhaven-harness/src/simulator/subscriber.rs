@@ -4,9 +4,10 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use nuhaven_client::types::{Checkpoint, Heartbeat, StreamLine};
+use nuhaven_client::types::{Checkpoint, Heartbeat, NodeState, StreamLine};
 use nuhaven_node::stream::{AliasResolver, DeliveryStream, NodeView, Output, StreamOptions};
 use nuhaven_oracle::{Seq, Stream, StreamOutcome};
+use nuhaven_proto::engine;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -95,8 +96,12 @@ impl Subscriber {
         let process = node.process.as_mut().filter(|process| !process.is_paused)?;
         let (now, engine) = (Duration::from_nanos(time), process.protocol.engine());
         let (status, roster) = (engine.get_status(), engine.rosters().current().roster().clone());
-        let heartbeat =
-            Heartbeat { state: nuhaven_node::convert_state(status.state), lag_ms: status.lag.as_millis() as u64 };
+        let state = match status.state {
+            engine::NodeState::Recovering => NodeState::Recovering,
+            engine::NodeState::Ready => NodeState::Ready,
+            engine::NodeState::CutOff => NodeState::CutOff,
+        };
+        let heartbeat = Heartbeat { state, lag_ms: status.lag.as_millis() as u64 };
         let engine = RefCell::new(engine);
         let view = NodeView {
             now,

@@ -138,7 +138,7 @@ impl SimulatedPeer {
             self.send_packet(&Packet::FrameRequest(request));
         }
         if self.probe_timer.try_fire(now) {
-            let probe = Probe { nonce: 0, roster: traffic.roster_summary, stream: 0, is_recovering: false };
+            let probe = Probe { nonce: 0, roster: traffic.roster_summary, stream: 0 };
             self.send_packet(&Packet::Probe(probe));
         }
         if self.attach_timer.try_fire(now) {

@@ -104,10 +104,16 @@ impl Traffic {
             };
             let stripe = xxh3_64_with_seed(&index.to_le_bytes(), 0) as usize % self.topology.stripe_count();
             let route = self.topology.get_route(stripe, sender + stripe);
-            let timestamp_micros =
-                self.topology.adjust_timestamp((unix_now + publication.at).as_micros() as u64, route);
-            let draft =
-                Draft { federation: self.roster.federation, slot, prev, timestamp_micros, content, ..Draft::default() };
+            let (timestamp_micros, route_hint) = ((unix_now + publication.at).as_micros() as u64, route as u16);
+            let draft = Draft {
+                federation: self.roster.federation,
+                slot,
+                prev,
+                timestamp_micros,
+                route_hint,
+                content,
+                ..Draft::default()
+            };
             let message = draft.sign(&keys[sender])?;
             self.by_slot.insert(slot, index);
             self.by_sender[sender].push(message.header().reference());
