@@ -97,9 +97,14 @@ fn pruned_checkpoint_is_refused_unless_gap_is_accepted() {
     });
     let subscribe = |options| testnet.spawn_client(0, &format!("subscribe --json --no-follow --no-payload {options}"));
     subscribe("--checkpoint old.json --last 0").expect_success();
-    testnet.publish_message(1, b"the only message of this sender");
+    let first_id = testnet.publish_message(1, b"the only message of this sender");
     testnet.wait_for_deliveries(0, 1);
     let ids: Vec<_> = (0..40).map(|_| testnet.publish_message(0, &[7; 65_536])).collect();
+    for id in [&first_id, &ids[0]] {
+        wait_until("the message is pruned", || {
+            !testnet.spawn_client(0, &format!("get {id}")).wait_for_exit().success()
+        });
+    }
 
     subscribe("--checkpoint old.json").expect_failure("--accept-gap");
     let lines = subscribe("--checkpoint old.json --accept-gap").expect_success().read_json_lines();

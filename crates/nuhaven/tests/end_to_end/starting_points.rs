@@ -25,7 +25,9 @@ fn checkpoint_of_an_empty_log_notices_pruning() {
     let subscribe = |file| testnet.spawn_client(0, &format!("subscribe --no-follow --checkpoint {file}"));
     subscribe("new").expect_success();
     fs::write(testnet.resolve_path("released"), r#"{"last_seen":[]}"#).unwrap();
-    (0..30).for_each(|_| drop(testnet.publish_message(0, &[0; 65_536])));
+    let ids = Vec::from_iter((0..30).map(|_| testnet.publish_message(0, &[0; 65_536])));
+    let get_command = format!("get {}", ids[0]);
+    wait_until("the first message is pruned", || !testnet.spawn_client(0, &get_command).wait_for_exit().success());
     subscribe("new").expect_failure("HTTP 410");
     subscribe("released").expect_failure("HTTP 410");
 }
