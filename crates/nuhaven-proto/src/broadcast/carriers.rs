@@ -84,21 +84,24 @@ impl Broadcast {
         holders.find(|holder| holder.version.is_stored() && id.is_none_or(|id| id == holder.origin_id))
     }
 
-    /// Iterates over the unrecorded originals from `tip` backward. It ends after the first one that is not stored, and
-    /// yields `false` with that one.
-    pub(super) fn iter_unrecorded_ancestors(&self, tip: MessageRef) -> impl Iterator<Item = (MessageRef, bool)> + '_ {
+    /// Iterates over the unrecorded originals from `tip` backward, each with the slot that stores it. It ends after the
+    /// first one that is not stored.
+    pub(super) fn iter_unrecorded_ancestors(
+        &self,
+        tip: MessageRef,
+    ) -> impl Iterator<Item = (MessageRef, Option<Slot>)> + '_ {
         let mut next = Some(tip);
         std::iter::from_fn(move || {
             let update = next.filter(|update| self.is_awaited(update.slot))?;
             let holder = self.find_stored_holder(update.slot, Some(update.id));
             next = holder.as_ref().and_then(|holder| holder.prior);
-            Some((update, holder.is_some()))
+            Some((update, holder.map(|holder| holder.slot)))
         })
     }
 
     /// Returns the latest original up to `tip` that is neither recorded nor stored.
     pub fn find_missing_original(&self, tip: MessageRef) -> Option<MessageRef> {
-        self.iter_unrecorded_ancestors(tip).find(|(_, is_stored)| !is_stored).map(|(update, _)| update)
+        self.iter_unrecorded_ancestors(tip).find(|(_, holder)| holder.is_none()).map(|(update, _)| update)
     }
 
     /// Returns whether the undelivered `prev` of `header` is or carries its `prior`. `chain` is that of `header`.

@@ -25,14 +25,8 @@ pub struct Proposals {
     expected: BTreeMap<Slot, (u32, Duration)>,
 }
 
-/// The unrecorded messages of one sender that a proposal needs.
-#[derive(Default)]
-pub struct Pins {
-    /// The last pinned slot of each chain.
-    slots: Vec<Slot>,
-    /// The last pinned original of each chain, whichever message holds it.
-    originals: Vec<Slot>,
-}
+/// The last slot of each chain of one sender that a proposal needs. The unrecorded messages up to it are pinned.
+pub type Pins = Vec<Slot>;
 
 impl Broadcast {
     /// Raises the promise to `signing_key`, unless the current roster has another key for `sender`. This node's echoes and
@@ -107,11 +101,11 @@ impl Broadcast {
 
     /// Pins the sender's proposal, and this node's highest echo with its ancestors unless a higher term is delivered.
     pub(super) fn find_pins(&self, sender: MemberId) -> Pins {
-        let mut pins = Pins::default();
-        let ancestors =
-            self.proposals.tips.get(&sender).into_iter().flat_map(|&tip| self.iter_unrecorded_ancestors(tip));
-        pins.originals = ancestors.map(|(update, _)| update.slot).collect();
-        pins.originals.dedup_by_key(|slot| slot.chain());
+        let tip = self.proposals.tips.get(&sender).into_iter();
+        let mut pins =
+            Pins::from_iter(tip.flat_map(|&tip| self.iter_unrecorded_ancestors(tip)).filter_map(|(_, slot)| slot));
+        pins.sort_unstable_by(|first, second| second.cmp(first));
+        pins.dedup_by_key(|slot| slot.chain());
         let Some(signing_key) = self.roster.get_active(sender).map(|member| member.keys.signing) else { return pins };
         let is_outranked = |echo: Slot| {
             self.frontier.chains_of(sender).any(|chain| {
@@ -121,7 +115,7 @@ impl Broadcast {
         let mut next =
             self.find_highest_echo(sender, signing_key).map(|echo| echo.slot).filter(|&echo| !is_outranked(echo));
         while let Some(slot) = next {
-            pins.slots.push(slot);
+            pins.push(slot);
             let first =
                 self.get_chain(slot).and_then(|chain| chain.versions.front()).filter(|version| version.index == 0);
             next = first.and_then(|version| Some(version.details.as_ref()?.header.prev()?.slot));
@@ -130,9 +124,8 @@ impl Broadcast {
     }
 
     pub(super) fn is_pinned(&self, pins: &Pins, chain: &Chain, version: &Version) -> bool {
-        let is_covered = |lasts: &[Slot], slot: Slot| lasts.iter().any(|&last| (last.chain()..=last).contains(&slot));
-        let origin = chain.get_origin_slot(version);
-        (is_covered(&pins.slots, chain.first.with_index(version.index)) || is_covered(&pins.originals, origin))
-            && !self.recorded.is_below_end(origin)
+        let slot = chain.first.with_index(version.index);
+        pins.iter().any(|&last| (last.chain()..=last).contains(&slot))
+            && !self.recorded.is_below_end(chain.get_origin_slot(version))
     }
 }

@@ -9,7 +9,7 @@ use crate::types::{MemberId, Slot, Votes};
 
 /// A message without a vote is kept this long after it has become impossible to echo.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
-/// Echoed messages of superseded incarnations leave a key's window at one window per this time.
+/// Messages of superseded incarnations that have ready votes leave a key's window at one window per this time.
 const WINDOW_RELEASE_TIME: Duration = Duration::from_secs(30 * 86_400);
 
 /// The slot of each discarded message with an echo, and that of its original.
@@ -45,8 +45,9 @@ impl Broadcast {
             if chain.is_echoable && !is_superseded && !is_below_promise {
                 chain.discard_timeout_start = self.now;
             } else if is_overdue(self, chain) {
-                let is_old = chain.first.seq.roster_version() < last_version;
-                self.discard_echoed_messages(chain, is_old, &pins, &mut echoes);
+                if is_below_promise || chain.first.seq.roster_version() < last_version {
+                    self.discard_echoed_messages(chain, &pins, &mut echoes);
+                }
                 // Each window releases from one chain at a time.
                 let version = Some(chain.first.seq.roster_version());
                 let may_release = is_superseded
@@ -67,15 +68,14 @@ impl Broadcast {
         echoes.into_iter().for_each(|(slot, origin)| self.forget_echo(slot, origin));
     }
 
-    /// Discards from the end of `chain` what no honest member is known to be ready for, if its update is recorded or the chain
-    /// `is_old`: its sender has signed under a later roster version, which has a window of its own. Echoes count no longer in
-    /// `chain`, so only a message that had ready votes can be decided, and the members that are ready keep it.
-    fn discard_echoed_messages(&mut self, chain: &mut Chain, is_old: bool, pins: &Pins, echoes: &mut DiscardedEchoes) {
+    /// Discards from the end of `chain` what no honest member is known to be ready for. Its sender has moved to a later roster
+    /// version or term, so echoes count no longer in `chain`. Only a message that had ready votes can be decided, and the
+    /// members that are ready keep it.
+    fn discard_echoed_messages(&mut self, chain: &mut Chain, pins: &Pins, echoes: &mut DiscardedEchoes) {
         let honest_count = self.samples.current().thresholds.feedback_threshold;
         while let Some(version) = chain.versions.back()
             && version.index >= chain.ends.committed
             && Votes::ECHO.contains(version.votes)
-            && (is_old || self.recorded.is_below_end(chain.get_origin_slot(version)))
             && !self.is_pinned(pins, chain, version)
             && chain.get_tally(chain.versions.len() - 1).is_some_and(|tally| tally.get_counts(0).readies < honest_count)
         {
@@ -93,7 +93,7 @@ impl Broadcast {
         }
     }
 
-    /// Discards from the end of `chain` what has no vote. With `may_release`, one echoed message goes when it is due.
+    /// Discards from the end of `chain` what has no vote. With `may_release`, one message with votes goes when it is due.
     fn discard_messages(&mut self, chain: &mut Chain, may_release: bool, pins: &Pins, echoes: &mut DiscardedEchoes) {
         while let Some(version) = chain.versions.back().filter(|version| version.index >= chain.ends.committed) {
             if self.is_pinned(pins, chain, version) {

@@ -148,11 +148,11 @@ fn successor_of_a_gap_without_an_id_gets_no_vote_and_is_delivered() {
 }
 
 #[test]
-fn superseded_echoes_leave_the_window_over_thirty_days() {
+fn superseded_messages_with_ready_votes_leave_the_window_over_thirty_days() {
     let (mut node, old) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 3, 0));
     let (new, voters) = (create_chain(create_slot(1, 2, 0), None, 1, 0), node.list_voters());
     node.store_headers(&old);
-    node.apply_rules();
+    count_votes(&mut node, &voters[..3], &old[2], Votes::READY);
     node.store_headers(&new);
     assert_eq!(count_votes(&mut node, &voters[..7], &new[0], Votes::COMMIT).len(), 1);
     let interval = Duration::from_secs(30 * 86_400) / node.broadcast.get_window(MemberId(1)).message_count as u32;

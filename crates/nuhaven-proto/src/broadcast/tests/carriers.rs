@@ -223,6 +223,18 @@ fn echoed_originals_leave_the_window_once_carriers_have_recorded_them() {
 }
 
 #[test]
+fn dead_terms_leave_the_window_although_nothing_is_delivered() {
+    let (mut node, originals) = (TestNode::new(10), create_originals(1, 0));
+    list_echoes(&mut node, &list_headers(&originals));
+    node.broadcast.set_proposal(SENDER, Some(originals[0].header().reference()));
+    let carriers = [2, 4, 6].map(|offset| create_carriers(1, TERM + offset, false, &originals).remove(0));
+    carriers.chunks(1).for_each(|carrier| assert_eq!(list_echoes(&mut node, carrier), [true]));
+    release_after_timeout(&mut node);
+    assert_eq!(node.broadcast.changes.discarded, list_references(&carriers[..2]));
+    assert_eq!(node.broadcast.changes.echo_floors, []);
+}
+
+#[test]
 fn missing_original_is_found_through_carriers() {
     let (mut node, originals) = (TestNode::new(10), create_originals(4, 0));
     let (headers, tip) = (list_headers(&originals), originals[3].header().reference());
