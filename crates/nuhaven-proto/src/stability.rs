@@ -189,3 +189,56 @@ impl Stability {
         self.inquiries.retain(|_, inquiry| now < inquiry.requested_at + REQUEST_LIFETIME);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_key, create_roster, create_slot};
+
+    /// Ten members have a `commit_threshold` of 7 and a `feedback_threshold` of 3.
+    fn create_samples() -> Samples {
+        Samples::new(&create_key(0), &create_roster(10))
+    }
+
+    fn report_ends(
+        stability: &mut Stability,
+        samples: &Samples,
+        members: std::ops::Range<u16>,
+        slot: Slot,
+        ends: Ends,
+    ) {
+        let report = ChainReport { chain: slot.chain(), delivered_end: ends[0], recorded_end: ends[1] };
+        members.for_each(|member| stability.handle_reports(samples.get_voter(MemberId(member)).unwrap(), &[report]));
+        stability.count_reports(samples);
+    }
+
+    #[test]
+    fn update_is_stable_at_the_commit_threshold_although_its_slot_is_not() {
+        let (mut stability, samples, slot) = (Stability::default(), create_samples(), create_slot(1, 1, 4));
+        assert!(!stability.request(Duration::ZERO, Subject::Update, slot));
+        report_ends(&mut stability, &samples, 0..6, slot, [2, 99]);
+        report_ends(&mut stability, &samples, 6..8, slot, [2, 4]);
+        assert!(!stability.is_stable(Subject::Update, slot) && !stability.is_refuted(&samples, Subject::Update, slot));
+        assert!(stability.is_refuted(&samples, Subject::Slot, slot));
+        report_ends(&mut stability, &samples, 7..8, slot, [2, 6]);
+        assert_eq!([Subject::Slot, Subject::Update].map(|subject| stability.get_end(subject, slot)), [2, 6]);
+    }
+
+    #[test]
+    fn query_covers_recent_updates_and_is_repeated_to_the_members_that_lack_the_link() {
+        let (mut stability, samples) = (Stability::default(), create_samples());
+        let (link, recent) = (create_slot(1, 1, 4), create_slot(2, 1, 7));
+        let poll =
+            |stability: &mut Stability, now| stability.poll_queries(now, &samples, Duration::ZERO, || vec![recent]);
+        stability.request(Duration::ZERO, Subject::Update, link);
+        let queries = poll(&mut stability, Duration::ZERO);
+        assert!(queries.len() == 10 && queries.iter().all(|(_, slots)| *slots == [link, recent]));
+        report_ends(&mut stability, &samples, 0..6, link, [5, 5]);
+        report_ends(&mut stability, &samples, 0..7, recent, [8, 8]);
+        assert!(stability.request(Duration::ZERO, Subject::Update, recent));
+        assert!(poll(&mut stability, FIRST_RETRY_DELAY / 2).is_empty());
+        let retries = poll(&mut stability, FIRST_RETRY_DELAY);
+        assert!(retries.len() == 4 && retries.iter().all(|(member, slots)| member.0 >= 6 && *slots == [link]));
+        assert!(poll(&mut stability, REQUEST_LIFETIME).is_empty() && stability.get_due_time().is_none());
+    }
+}

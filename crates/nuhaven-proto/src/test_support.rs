@@ -7,10 +7,11 @@ use crate::broadcast::{Broadcast, Delivery, Permission};
 use crate::config::{Limits, Settings};
 use crate::history::History;
 use crate::keys::NodeKey;
-use crate::message::{Content, Draft, Header};
+use crate::message::{Content, Draft, Header, Message};
 use crate::roster::{Budget, Member, Quota, Roster, RosterHistory, SignedRoster};
 use crate::sample::{Samples, Voter};
-use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
+use crate::storage::{Found, Lookup, LookupOwner, NotInMemory, Record, Storage};
+use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 
 pub fn create_key(member: u16) -> NodeKey {
     NodeKey::from_seed(blake3::hash(&member.to_le_bytes()).into())
@@ -124,5 +125,88 @@ impl TestNode {
             }
         }
         deliveries
+    }
+}
+
+/// Numbers the batches and keeps no record.
+#[derive(Default)]
+pub struct NullStorage {
+    batch_count: u64,
+}
+
+impl Storage for NullStorage {
+    fn append(&mut self, _: Record<'_>) {}
+    fn start_sync(&mut self) -> u64 {
+        self.batch_count += 1;
+        self.batch_count
+    }
+    fn read_message(&mut self, _: MessageRef) -> Option<Message> {
+        None
+    }
+    fn read_blob(&mut self, _: crate::storage::EntryKey) -> Option<bytes::Bytes> {
+        None
+    }
+    fn find_update(&mut self, _: MessageId) -> Option<MessageRef> {
+        None
+    }
+    fn get_key_horizon_micros(&mut self) -> u64 {
+        0
+    }
+    fn get_delivered_id(&mut self, _: Slot) -> Option<MessageId> {
+        None
+    }
+    fn find_by_key(&mut self, _: MemberId, _: KeyHash) -> Option<MessageRef> {
+        None
+    }
+    fn find_duplicate_of(&mut self, _: MessageRef) -> Option<MessageId> {
+        None
+    }
+    fn find_saved_key(&mut self, _: KeyHash, _: bool) -> Option<crate::storage::SavedKey> {
+        None
+    }
+    fn get_max_age_micros(&mut self) -> u64 {
+        u64::MAX
+    }
+    fn count_free_keys(&mut self) -> u64 {
+        u64::MAX
+    }
+    fn list_pruned_uses(&mut self, _: Slot, _: KeyHash, _: u64) -> Vec<(MessageRef, KeyHash)> {
+        Vec::new()
+    }
+    fn find_pruned_copy(&mut self, _: Slot, _: Slot) -> Option<(MessageId, bool)> {
+        None
+    }
+    fn try_look_up(&mut self, _: Lookup) -> Result<Found, NotInMemory> {
+        Err(NotInMemory)
+    }
+    fn start_lookups(&mut self, _: LookupOwner, _: &[Lookup]) {}
+    fn cancel_lookups(&mut self, _: &[LookupOwner]) {}
+    fn predates_saved_keys(&mut self, _: Slot) -> bool {
+        false
+    }
+    fn get_pruned_tip(&mut self, _: MemberId) -> Option<crate::message::UpdateDigest> {
+        None
+    }
+
+    fn mark_unrepairable(&mut self, _: MessageRef) {}
+
+    fn has_waiting_reader(&mut self, _: MessageRef) -> bool {
+        false
+    }
+
+    fn mark_overdue(&mut self, _: MessageRef) {}
+
+    fn list_dropped_indexes(&mut self, _: Slot) -> Vec<std::ops::Range<u32>> {
+        Vec::new()
+    }
+    fn get_gap_floor(&mut self, _: Slot) -> u32 {
+        0
+    }
+
+    fn get_retention_floor(&mut self, _: Slot) -> u32 {
+        0
+    }
+    fn take_damaged(&mut self) -> Vec<MessageRef> {
+        Vec::new()
     }
 }

@@ -10,6 +10,8 @@
 
 mod acceptor;
 mod proposer;
+#[cfg(test)]
+mod tests;
 
 pub use acceptor::Acceptor;
 pub use proposer::{Claim, FenceStep, Proposer, Resolution};
