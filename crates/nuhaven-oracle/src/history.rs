@@ -109,6 +109,7 @@ pub struct Exchange {
     /// The ids that the request cites. A lookup has `None`.
     pub links: Option<Vec<Id>>,
     pub start: Duration,
+    /// [`crate::NEVER`] if the client was still waiting when the observation ended.
     pub end: Duration,
     pub response: Response,
 }
@@ -158,7 +159,7 @@ pub struct NodeHistory {
     pub closed_logs: Vec<Log>,
     /// The whole delivery log, read by cursor. A restart continues it.
     pub log: Log,
-    /// In the order of their ends.
+    /// Those of one update are in the order of their ends.
     pub exchanges: Vec<Exchange>,
     pub signed_messages: Vec<SignedMessage>,
     /// Saved messages that `log` lacks, and for which a search of the stored log has judged the durability.
@@ -334,7 +335,12 @@ impl NodeHistory {
     }
 
     pub(crate) fn get_log_at(&self, time: Duration) -> &Log {
-        self.logs().take_while(|log| log.opened_at <= time).last().unwrap_or(&self.log)
+        let close_times = self.logs().skip(1).map(|log| log.opened_at);
+        self.closed_logs
+            .iter()
+            .zip(close_times)
+            .find(|(_, closed_at)| time <= *closed_at)
+            .map_or(&self.log, |(log, _)| log)
     }
 
     /// Returns the position in the log at `time` from which a later observation proves that the node retained it.

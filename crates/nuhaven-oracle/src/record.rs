@@ -142,7 +142,15 @@ impl RecordParser {
                 log.record_gap(to_time(time)?, sender, first_seq, last_seq);
                 log.pruned_gap_count += usize::from(is_pruned_prefix);
             }
-            Line::OpenLog { node, time } => self.get_node(node)?.replace_log(to_time(time)?, Log::default()),
+            Line::OpenLog { node, time } => {
+                // The client notices a disk loss only when it reconnects.
+                let (at, opened_at) = (to_time(time)?, self.get_node(node)?.log.opened_at);
+                let is_new_loss = |(lost_at, event): &&(Duration, Event)| {
+                    *event == Event::LoseDisk(node) && opened_at < *lost_at && *lost_at <= at
+                };
+                let at = self.schedule.events.iter().rfind(is_new_loss).map_or(at, |(lost_at, _)| *lost_at);
+                self.get_node(node)?.replace_log(at, Log::default());
+            }
             Line::Stream { subscriber, node, start, end, outcome } => {
                 let (start, end, Subscriber { log, streams }) =
                     (to_time(start)?, to_time(end)?, self.subscribers.entry(subscriber).or_default());

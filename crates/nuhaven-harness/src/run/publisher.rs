@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use nuhaven_client::Publication as Request;
 use nuhaven_client::types::{MessageState, Receipt};
-use nuhaven_oracle::{Exchange, Failure, Response};
+use nuhaven_oracle::{Exchange, Failure, NEVER, Response};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -78,12 +78,17 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
     loop {
         let disk_loss_count = count_disk_losses();
         let links = Some(request.links.iter().map(parse_id).collect::<Result<_>>()?);
-        let (start, result) = (host.get_elapsed(), send_request(node, &request).await);
-        let response = convert_response(&result)?;
-        {
+        // The request stays without a response if the run ends first.
+        let exchange =
+            Exchange { update: index, links, start: host.get_elapsed(), end: NEVER, response: Response::Lost };
+        let rank = {
             let exchanges = &mut node.observation.lock().history.exchanges;
-            exchanges.push(Exchange { update: index, links, start, end: host.get_elapsed(), response });
-        }
+            exchanges.push(exchange.clone());
+            exchanges.len() - 1
+        };
+        let result = send_request(node, &request).await;
+        let response = convert_response(&result)?;
+        node.observation.lock().history.exchanges[rank] = Exchange { end: host.get_elapsed(), response, ..exchange };
         match result {
             Ok(Receipt { state: MessageState::Saved, .. }) => return Ok(()),
             Err(_) if matches!(response, Response::Failed(_)) => return Ok(()),

@@ -7,7 +7,6 @@ use nuhaven_store::MemoryFileSystem;
 
 use super::client::LogPosition;
 use super::disk::SharedMonitor;
-use super::monitor::Monitor;
 use super::node::Process;
 use super::socket::SharedBuffers;
 use super::{Action, Simulation};
@@ -27,7 +26,7 @@ impl Simulation {
         let node = &mut self.nodes[index];
         let (Some(client), None) = (&node.client, &node.suspended_instance) else { return };
         let file_system = node.file_system.take_snapshot();
-        let monitor = node.monitor.as_ref().map(|_| Arc::new(Monitor::new(node.member).into()));
+        let monitor = node.monitor.as_ref().map(|monitor| Arc::new(monitor.lock().create_clone().into()));
         node.monitors.extend(monitor.clone());
         let (socket_buffers, log_position) = (SharedBuffers::default(), client.get_log_position());
         node.suspended_instance =

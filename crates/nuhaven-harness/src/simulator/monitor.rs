@@ -121,6 +121,8 @@ pub struct Monitor {
     committed_batch: u64,
     /// Changes with their batch numbers, in append order.
     unsynced: Vec<(u64, Change)>,
+    /// The own messages of earlier processes. The outbox or a peer may have kept them.
+    former_messages: FxHashSet<MessageRef>,
     /// Of the appended records.
     recorded: RecordedUpdates,
     /// The durable votes of earlier processes. A log need not keep them once their slot is delivered.
@@ -141,6 +143,17 @@ impl Monitor {
         Self { member, ..Self::default() }
     }
 
+    /// Returns the monitor for a copy of this node's data directory.
+    pub fn create_clone(&mut self) -> Self {
+        self.record_former_messages();
+        Self { former_messages: self.former_messages.clone(), ..Self::new(self.member) }
+    }
+
+    fn record_former_messages(&mut self) {
+        self.former_messages
+            .extend(self.appended.headers.keys().filter(|reference| reference.slot.sender == self.member));
+    }
+
     /// Records that the disk was wiped or rolled back.
     pub fn handle_disk_loss(&mut self) {
         self.record_former_votes();
@@ -157,13 +170,15 @@ impl Monitor {
     /// Checks that `recovered` holds every vote and delivery that the previous process was allowed to send.
     pub fn handle_start(&mut self, recovered: &Recovered) {
         self.record_former_votes();
+        self.record_former_messages();
         let previous = std::mem::take(self);
-        let Self { violations, checked_vote_count, member, former_votes, grounds, .. } = previous;
+        let Self { violations, checked_vote_count, member, former_votes, former_messages, grounds, .. } = previous;
         *self = Self {
             violations,
             checked_vote_count,
             member,
             former_votes,
+            former_messages,
             grounds,
             recorded: recovered.recorded.clone(),
             ..Self::default()
@@ -259,8 +274,9 @@ impl Monitor {
             Class::Inject | Class::Push | Class::Pull => {
                 let Ok(header) = Header::decode(transmit.bytes.clone()) else { return };
                 let reference = header.reference();
-                let is_durable =
-                    self.durable.headers.contains_key(&reference) || self.durable.frontier.contains(reference.slot);
+                let is_durable = self.durable.headers.contains_key(&reference)
+                    || self.durable.frontier.contains(reference.slot)
+                    || self.former_messages.contains(&reference);
                 if transmit.class == Class::Inject && reference.slot.sender == self.member && !is_durable {
                     self.add_violation(
                         Promise::Durability,

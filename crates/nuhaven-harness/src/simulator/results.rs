@@ -77,7 +77,7 @@ impl Simulation {
             node.collect_results();
             state_hasher.update(&node.interface.hasher.finish().to_le_bytes());
             measurements.attack_counters.add_fields(&node.attack_counters.to_map());
-            let Some(client) = node.client.take() else { continue };
+            let Some(mut client) = node.client.take() else { continue };
             if let Some(process) = &mut node.process {
                 tracing::info!(node = node.member.0, status = ?process.protocol.engine().get_status());
             }
@@ -87,11 +87,12 @@ impl Simulation {
                 measurements.transport_counters.add("monitored_votes", monitor.checked_vote_count);
             }
             if reachability.has_returned(node.member.index()) && !may_lose_updates {
-                for index in client.publisher.iter_unconfirmed() {
-                    let message = format_args!("node {} never confirmed publication {index}", node.member);
+                for description in client.publisher.describe_unconfirmed() {
+                    let message = format_args!("node {} never confirmed {description}", node.member);
                     history.violations.add(Promise::Liveness, message);
                 }
             }
+            client.handle_disconnect(history.end);
             let traffic = &node.interface.counters;
             measurements.transport_counters.add_fields(traffic);
             measurements.transport_counters.merge(&node.transport_counters);

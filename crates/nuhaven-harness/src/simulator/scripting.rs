@@ -1,6 +1,7 @@
 //! Lets a script direct a node's client, so that the oracle sees every request.
 
 use nuhaven_oracle::{Response, Update};
+use nuhaven_proto::types::Now;
 
 use super::Simulation;
 use super::client::Client;
@@ -34,6 +35,12 @@ impl Simulation {
         let client = self.nodes[self.scenario().publications[publication as usize].node].client.iter();
         let exchanges = client.flat_map(|client| &client.history.exchanges);
         exchanges.filter(|exchange| exchange.update == publication).map(|exchange| exchange.response).collect()
+    }
+
+    /// Returns the clocks that the engine of `node` would get now. Panics if `node` has no process.
+    pub fn get_node_time(&self, node: usize) -> Now {
+        let node = &self.nodes[node];
+        node.process.as_ref().expect("the node is running").read_clocks(self.time, node.clock_offset_micros)
     }
 
     fn get_client(&mut self, publication: u32) -> &mut Client {

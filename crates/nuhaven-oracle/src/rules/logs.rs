@@ -78,7 +78,8 @@ impl<'a> LogChecker<'a> {
             };
             // An untrusted key can pair a pruned slot with an id that was never delivered in it.
             let may_be_false = context.schedule.is_pruning && context.get_sender_limits(message.sender).is_untrusted;
-            if rank < message.links.len() && !marks.unverified_links.contains(id) {
+            // `links` is relative to the node's log, of which a subscriber may have skipped a pruned part.
+            if rank < message.links.len() && !marks.unverified_links.contains(id) && self.is_node_log() {
                 self.add_violation(
                     Promise::CausalOrder,
                     format_args!("with {id:?} under links, without getting it before"),

@@ -82,9 +82,9 @@ impl RequestChecker<'_> {
             let is_remembered = |earlier: &&Exchange| !self.has_lost_data(earlier.start, *end);
             let remembered_save = saved.filter(|saved| is_remembered(saved) && saved.end <= exchange.start);
             let conflict = match *response {
-                Response::Pending(_) | Response::Queued(_) if remembered_save.is_some() => remembered_save,
-                // A key that has expired gives `outcome_unknown`.
-                Response::Failed(_) if !context.schedule.is_pruning => remembered_save,
+                Response::Pending(_) if remembered_save.is_some() => remembered_save,
+                // A key that has expired gives `outcome_unknown`, which a recovering node defers by queuing the update.
+                Response::Queued(_) | Response::Failed(_) if !context.schedule.is_pruning => remembered_save,
                 Response::Pending(id) | Response::Saved(id) => {
                     let binding = signed.filter(is_remembered).or(saved).filter(|_| context.has_one_chain(node));
                     binding.filter(|earlier| get_id(earlier) != Some(id))
@@ -154,7 +154,8 @@ impl RequestChecker<'_> {
             matches!(last.response, Response::Queued(_) | Response::Pending(_))
                 && !self.has_lost_data(last.start, NEVER)
         });
-        let refused = exchanges.last().map(|(_, last)| *last).filter(|last| last.response == Response::Refused);
+        let is_waiting = |last: &&Exchange| last.response == Response::Refused || last.end == NEVER;
+        let refused = exchanges.last().map(|(_, last)| *last).filter(is_waiting);
         held.or(refused)
             .filter(|_| context.reachability.has_returned(node) && !context.get_sender_limits(node).is_untrusted)
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nuhaven_oracle::{Id, Log, NEVER, NodeHistory, SignedMessage};
 use nuhaven_proto::message::Header;
+use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{Class, MessageId, Transmit};
 use nuhaven_store::{Cursor, Delivery, EntryBody, Follower, ReadError, ReadOptions, Reader};
 pub use publisher::{Call, Publisher};
@@ -31,6 +32,8 @@ pub struct Client {
     /// The position at the time of the data directory's snapshot.
     pub snapshot_position: LogPosition,
     cursor: Option<Cursor>,
+    /// The last cursor at which a read has failed on a damaged record.
+    damaged_cursor: Option<Cursor>,
     follower: Option<Follower>,
     signed_ids: FxHashSet<MessageId>,
 }
@@ -38,7 +41,15 @@ pub struct Client {
 impl Client {
     pub fn new(node: usize, publisher: Publisher) -> Self {
         let (history, snapshot_position) = (NodeHistory::new(node), LogPosition::default());
-        Self { history, publisher, snapshot_position, cursor: None, follower: None, signed_ids: FxHashSet::default() }
+        Self {
+            history,
+            publisher,
+            snapshot_position,
+            cursor: None,
+            damaged_cursor: None,
+            follower: None,
+            signed_ids: FxHashSet::default(),
+        }
     }
 
     pub fn get_log_position(&self) -> LogPosition {
@@ -82,7 +93,15 @@ impl Client {
         while cursor != reader.get_end_cursor() {
             let entries = match reader.read_entries(cursor, ReadOptions { with_payload, ..ReadOptions::default() }) {
                 Ok(entries) if !entries.is_empty() => entries,
-                Ok(_) | Err(ReadError::Damaged(_)) => break,
+                Ok(_) => break,
+                Err(ReadError::Damaged(_)) => {
+                    self.damaged_cursor = Some(cursor);
+                    break;
+                }
+                // The age limit has passed while the client waited for the repair.
+                Err(ReadError::Pruned { .. }) if self.damaged_cursor == Some(cursor) => {
+                    return self.skip_pruned_records(at, reader);
+                }
                 Err(error) => {
                     let message =
                         format_args!("node {} rejects cursor {cursor} at {at:.3?}: {error}", self.history.node);
@@ -101,6 +120,18 @@ impl Client {
             follower.advance(cursor);
         }
         self.follower = Some(follower);
+    }
+
+    /// Starts a log at the oldest retained record.
+    fn skip_pruned_records(&mut self, at: Duration, reader: &Reader) {
+        let ((oldest_cursor, pruned_slots), mut log) = (reader.get_pruned_frontier(), Log::default());
+        self.history.log.gaps.iter().for_each(|gap| log.record_gap(at, gap.sender, gap.first_seq, gap.last_seq));
+        pruned_slots
+            .into_iter()
+            .for_each(|last| record_gap(&mut log, at, &Gap { first_index: 0, last, last_id: None }));
+        log.pruned_gap_count = log.gaps.len();
+        self.history.replace_log(at, log);
+        self.cursor = Some(oldest_cursor);
     }
 
     pub fn record_oldest_retained(&mut self, at: Duration, reader: &Reader) {

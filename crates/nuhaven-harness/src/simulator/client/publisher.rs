@@ -64,6 +64,7 @@ pub struct Publisher {
     statuses: Vec<(u32, UpdateStatus)>,
     /// A crash makes the client repeat this request, as if it had lost the response.
     last_saved: Option<u32>,
+    last_refusal: Option<PublishError>,
     retry_at: Option<Nanos>,
     requests: PublishRequests<u32>,
     /// For each publication, its catalog index once this client has received it.
@@ -76,8 +77,12 @@ impl Publisher {
         Self { scheduled, ..Self::default() }
     }
 
-    pub fn iter_unconfirmed(&self) -> impl Iterator<Item = u32> {
-        self.open.keys().copied()
+    pub fn describe_unconfirmed(&self) -> impl Iterator<Item = String> {
+        self.open.iter().map(|(index, state)| match (state, &self.last_refusal) {
+            (State::Accepted(_), _) => format!("publication {index}, which it has accepted"),
+            (_, None) => format!("publication {index}"),
+            (_, Some(error)) => format!("publication {index}; its last refusal was: {error}"),
+        })
     }
 
     pub fn is_idle(&self, environment: &Environment) -> bool {
@@ -258,6 +263,7 @@ impl Publisher {
     }
 
     fn record_refusal(&mut self, call: &mut Call, index: u32, error: &PublishError) {
+        self.last_refusal = Some(error.clone());
         let (response, next_state) = match error {
             PublishError::Invalid(_) | PublishError::Equivocated | PublishError::KeyReused(_) => {
                 let node = call.environment.scenario.publications[index as usize].node;
@@ -278,6 +284,7 @@ impl Publisher {
     fn record_response(&mut self, call: &mut Call, index: u32, response: Response, next_state: Option<State>) {
         // The requests of this iteration were sent before its responses.
         let end = call.environment.to_schedule_time(call.time) + Duration::from_nanos(1);
+        tracing::debug!(publication = index, ?response);
         call.exchanges.push(self.create_exchange(index, end, response));
         match next_state {
             Some(state) => self.open.insert(index, state),

@@ -5,7 +5,7 @@ mod rosters;
 
 use std::time::Duration;
 
-use nuhaven_proto::engine::NodeState;
+use nuhaven_proto::engine::{NodeState, Problem};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -61,7 +61,9 @@ impl Schedule {
         for (node, status) in statuses.into_iter().filter(|_| !report.exceeded_limits.contains(&2)) {
             let (state, lag, problems, outbox_count) =
                 (status.state, status.lag, status.problems, status.outbox_messages);
-            if state != NodeState::Ready || !lag.is_zero() || !problems.is_empty() || outbox_count > 0 {
+            // The oracle judges each failure.
+            let has_problem = problems.iter().any(|problem| !matches!(problem, Problem::FailedUpdates(_)));
+            if state != NodeState::Ready || !lag.is_zero() || has_problem || outbox_count > 0 {
                 let message = format_args!(
                     "node {node} ends in state {state:?} with lag {lag:?}, {outbox_count} unsaved updates and problems {problems:?}"
                 );
