@@ -33,30 +33,17 @@ pub trait Storage: Send {
     /// Returns the wall-clock time since which [`Self::find_saved_key`] finds every key, or 0 if none has expired.
     fn get_key_horizon_micros(&mut self) -> u64;
 
-    /// After a failed [`Self::read_message`] of a delivery, returns whether the disk may recover or a peer may repair it.
-    fn may_become_readable(&mut self, _reference: MessageRef) -> bool {
-        false
-    }
-
     /// Returns the id of the retained delivery in `slot`.
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId>;
 
-    /// Returns the first retained delivery of `sender` with this idempotency key.
+    /// Returns the first retained original of message format 1 that has this sender and idempotency key.
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef>;
 
-    /// Returns the id of the first copy if `reference` is delivered as an alias.
-    fn find_duplicate_of(&mut self, reference: MessageRef) -> Option<MessageId>;
-
-    /// Returns the unexpired [`Record::SavedKey`] with `key_hash` that no other one [supersedes](SavedKey::supersedes).
-    /// That of a client takes precedence over one that was written within the age limit after it.
-    /// Without `may_be_retained`, it reads only the keys of pruned segments.
-    fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<SavedKey>;
+    /// Returns the last unexpired [`Record::SavedKey`] with `key_hash` that is from a client, or else the last other one.
+    fn find_saved_key(&mut self, key_hash: KeyHash) -> Option<SavedKey>;
 
     /// Returns whether the delivery in `slot` is of log format 1 or 2, whose keys last as long as their messages.
     fn predates_saved_keys(&mut self, slot: Slot) -> bool;
-
-    /// Returns how many more [`Record::SavedKey`]s fit the size limit. At 0, those that no client caused are dropped.
-    fn count_free_keys(&mut self) -> u64;
 
     /// Returns the age limit, after which a [`Record::SavedKey`] expires.
     fn get_max_age_micros(&mut self) -> u64;
@@ -89,28 +76,6 @@ pub trait Storage: Send {
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;
 
-    /// Returns [`Header::compute_tip_digest`] of the latest message that was the last delivery of `sender` when it was pruned.
-    fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest>;
-
-    /// Lists the pruned deliveries that the log remembers and that `header` may repeat, each with its content key. They
-    /// have its sender and its idempotency key, unexpired at its timestamp, and belong to other incarnations.
-    fn list_pruned_updates(&mut self, header: &Header) -> Vec<(MessageRef, KeyHash)> {
-        self.list_pruned_uses(header.slot(), header.key_hash(), header.timestamp_micros())
-    }
-
-    /// Like [`Self::list_pruned_updates`], for a message that need not be signed yet.
-    fn list_pruned_uses(&mut self, slot: Slot, key_hash: KeyHash, timestamp_micros: u64) -> Vec<(MessageRef, KeyHash)>;
-
-    /// Returns the last of [`Self::list_pruned_updates`] that was pruned with an unreadable header, if its id shows that
-    /// it had the content of `header`.
-    fn find_unreadable_original(&mut self, _header: &Header) -> Option<MessageRef> {
-        None
-    }
-
-    /// Returns the id of the first copy of the update in the pruned `slot`, if the log still has it, and whether that
-    /// delivery is an alias or has a pruned alias below `end`.
-    fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)>;
-
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;
 
@@ -133,12 +98,9 @@ pub trait Storage: Send {
 pub enum Lookup {
     /// The reference of the retained delivery in a slot.
     Id(Slot),
-    /// The reference of a sender's first retained delivery with an idempotency key. The log must have none before the
-    /// given position, which is 0 or comes from [`Found::NothingBefore`]. It matches secondary keys too; see
-    /// [`DeliveryNotes::get_secondary_key`].
+    /// The result of [`Storage::find_by_key`]. The log must have no match before the given position, which is 0 or comes
+    /// from [`Found::NothingBefore`].
     Key(MemberId, KeyHash, u64),
-    /// For a delivered alias, its slot with the id of the first copy.
-    DuplicateOf(MessageRef),
     /// The original of a retained record at this `origin_seq`: the given one, or else any other. [`Found::Nothing`] if the
     /// index is in a gap, or at or below the highest pruned one of its chain.
     Update(MessageRef),
@@ -229,17 +191,13 @@ pub struct FinishedLookup {
 pub enum Record<'a> {
     /// An undelivered message. It is open, and exempt from retention, until its slot is delivered or it is discarded.
     Message(&'a Message),
-    /// A second copy of an open message, which replaces the first if that is damaged.
-    Mirror(&'a Message),
-    /// A client's pending message whose slot goes to another version. It stays open as [`to_displaced_reference`].
-    Displaced(&'a Message),
     /// Releases an open message and the echo vote for it. Ready and commit votes stay.
     Discard(MessageRef),
     /// Adds to this node's votes for a version. Votes are exempt from retention until the slot is delivered.
     Votes(MessageRef, Votes),
     /// Delivers the open message with this header and closes every version of its slot.
     Delivery(&'a Header, &'a DeliveryNotes),
-    /// Skips history that no peer retains and closes the slots in it.
+    /// Skips history that no peer retains and closes the slots in it. Readers see only the part that is not recorded.
     Gap(Gap),
     /// Skips updates, and closes no slot. See [`RecordedUpdates::record_update_gap`].
     UpdateGap(Gap),
@@ -248,7 +206,8 @@ pub enum Record<'a> {
     /// Sets or removes a value of at most [`MAX_ENTRY_SIZE`] bytes. It is exempt from retention, and survives the loss of
     /// any one sector.
     Entry(EntryKey, Option<&'a [u8]>),
-    /// Sets or removes a value of at most a payload's size. It is exempt from retention, and is read on demand.
+    /// Sets or removes a value of at most a payload's size. It is exempt from retention, and is read on demand. After 2 s
+    /// without a delivery, or at most 15 s, it survives the loss of any one sector.
     Blob(EntryKey, Option<&'a [u8]>),
     /// Releases the displaced messages, origins, unsaved updates and other sender state of log formats 1 to 5.
     LegacyOutboxImported,
@@ -258,20 +217,8 @@ pub enum Record<'a> {
     Evidence(&'a Evidence),
     /// An encoded signed roster. Kept forever.
     Roster(&'a Bytes),
-    /// The first sequence number of an incarnation that this node opened. The last one is kept forever.
-    Incarnation(Seq),
-    /// Precedes the other records of a version with this node as its sender, unless this node signs it, or follows its
-    /// replacement. It is released like the echo vote. [`Origin::Client`] overrides [`Origin::Peer`], and
-    /// [`Origin::Retired`] overrides both.
-    Origin(MessageRef, Origin),
-    /// Sets or removes the state of a client's message. Its delivery removes it too.
-    Unsaved(MessageRef, Option<UnsavedUpdate>),
-    /// Kept for the age limit, whatever the size limit prunes.
+    /// Kept for the age limit, or until later keys fill their share of the size limit.
     SavedKey(SavedKey),
-    /// The last one is kept forever.
-    Outdated(OutdatedUpdates),
-    /// The last one is kept forever.
-    SavedTip(SavedTip),
 }
 
 pub const MAX_ENTRY_SIZE: usize = 8192;
@@ -281,14 +228,6 @@ pub const MAX_ENTRY_SIZE: usize = 8192;
 pub struct EntryKey {
     pub kind: u8,
     pub number: u64,
-}
-
-/// The message that carries this node's last saved update. The log has a record if that is not its highest delivered one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SavedTip {
-    pub tip: MessageRef,
-    /// This node's highest delivered slot. The record precedes that delivery, and is outdated once there is a higher one.
-    pub latest_slot: Slot,
 }
 
 /// The unsaved updates that were accepted before the log got a message that its member signed with another data directory.
@@ -422,12 +361,12 @@ impl SavedKey {
     }
 }
 
-/// Returns the `key_hash` of [`SavedKey::from_replacement`]. No roster has version 0.
+/// Returns the `key_hash` of [`SavedKey::from_replacement`].
 pub fn derive_replacement_key(old_id: MessageId) -> KeyHash {
-    derive_alias_key(old_id, 0)
+    derive_content_key(blake3::keyed_hash(&old_id.0, &[0; 2]).into())
 }
 
-/// Returns the reference that reads and discards a [`Record::Displaced`]. No roster has version 0, so no delivery closes it.
+/// Returns the reference that reads one of [`Recovered::displaced_messages`]. No roster has version 0, so no delivery closes it.
 pub fn to_displaced_reference(MessageRef { slot, id }: MessageRef) -> MessageRef {
     MessageRef { slot: Slot { seq: Seq::new(0, slot.seq.incarnation(), slot.index()), ..slot }, id }
 }
@@ -452,19 +391,13 @@ pub struct DeliveryNotes {
     pub is_late: bool,
     /// The update was recorded already, so this slot yields no record. It is stored, served and reported all the same.
     pub is_repeat: bool,
+    /// The id of the first copy, for an original of message format 1 that repeats an earlier one.
     pub duplicate_of: Option<MessageId>,
     /// Bit `i` is set if the id of link `i` could not be matched to a delivered message.
     pub unverified_links: u64,
     /// The result of [`derive_content_key`], for a first copy whose idempotency key an earlier update has too. Its
     /// digest is the first that no earlier update has: without the link ids, with them, or bound to the timestamp.
     pub content_key: Option<KeyHash>,
-}
-
-impl DeliveryNotes {
-    /// The index has only the first delivery with each idempotency key. It finds a later one, in `slot`, by this key.
-    pub fn get_secondary_key(&self, slot: Slot) -> Option<KeyHash> {
-        self.duplicate_of.map(|id| derive_alias_key(id, slot.seq.roster_version())).or(self.content_key)
-    }
 }
 
 pub fn derive_content_key(digest: UpdateDigest) -> KeyHash {
@@ -474,11 +407,6 @@ pub fn derive_content_key(digest: UpdateDigest) -> KeyHash {
 /// Returns the key under which a pending update fails if its own is lost with its header, as in log formats 1 and 2.
 pub fn derive_substitute_key(id: MessageId) -> KeyHash {
     derive_content_key(id.0)
-}
-
-/// Returns the secondary key of the aliases of `original_id` that are signed under `roster_version`.
-pub fn derive_alias_key(original_id: MessageId, roster_version: u16) -> KeyHash {
-    derive_content_key(blake3::keyed_hash(&original_id.0, &roster_version.to_le_bytes()).into())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -538,7 +466,7 @@ pub struct Recovered {
     pub blob_keys: Vec<EntryKey>,
     /// Headers of the open messages, sorted by reference. A log with many omits those that have a vote.
     pub messages: Vec<Header>,
-    /// Headers of the messages of [`Record::Displaced`].
+    /// Headers of the pending messages of log formats 1 to 5 whose slots went to other versions.
     pub displaced_messages: Vec<Header>,
     /// The open messages that are damaged or omitted, sorted. A version of which the log has only votes is not listed.
     pub unread_messages: Vec<MessageRef>,
@@ -553,7 +481,6 @@ pub struct Recovered {
     pub rosters: Vec<Bytes>,
     pub last_incarnation: Option<Seq>,
     pub outdated_updates: Option<OutdatedUpdates>,
-    pub saved_tip: Option<SavedTip>,
 }
 
 impl Recovered {

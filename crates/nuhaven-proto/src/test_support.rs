@@ -158,23 +158,11 @@ impl Storage for NullStorage {
     fn find_by_key(&mut self, _: MemberId, _: KeyHash) -> Option<MessageRef> {
         None
     }
-    fn find_duplicate_of(&mut self, _: MessageRef) -> Option<MessageId> {
-        None
-    }
-    fn find_saved_key(&mut self, _: KeyHash, _: bool) -> Option<crate::storage::SavedKey> {
+    fn find_saved_key(&mut self, _: KeyHash) -> Option<crate::storage::SavedKey> {
         None
     }
     fn get_max_age_micros(&mut self) -> u64 {
         u64::MAX
-    }
-    fn count_free_keys(&mut self) -> u64 {
-        u64::MAX
-    }
-    fn list_pruned_uses(&mut self, _: Slot, _: KeyHash, _: u64) -> Vec<(MessageRef, KeyHash)> {
-        Vec::new()
-    }
-    fn find_pruned_copy(&mut self, _: Slot, _: Slot) -> Option<(MessageId, bool)> {
-        None
     }
     fn try_look_up(&mut self, _: Lookup) -> Result<Found, NotInMemory> {
         Err(NotInMemory)
@@ -184,10 +172,6 @@ impl Storage for NullStorage {
     fn predates_saved_keys(&mut self, _: Slot) -> bool {
         false
     }
-    fn get_pruned_tip(&mut self, _: MemberId) -> Option<crate::message::UpdateDigest> {
-        None
-    }
-
     fn mark_unrepairable(&mut self, _: MessageRef) {}
 
     fn has_waiting_reader(&mut self, _: MessageRef) -> bool {

@@ -2,6 +2,7 @@
 
 use std::{io, path::PathBuf, time::Duration};
 
+use nuhaven_proto::config::WORKING_SPACE_BYTES;
 use nuhaven_proto::message::Header;
 use nuhaven_proto::storage::{DeliveryNotes, Gap};
 use nuhaven_proto::types::MessageRef;
@@ -13,8 +14,6 @@ use crate::{Cursor, FileId};
 pub const MIN_SEGMENT_SIZE: u64 = 4096;
 /// Lower bound of [`Config::max_bytes`].
 pub const MIN_MAX_BYTES: u64 = 64 * 1024;
-/// The default of [`Config::working_bytes`]. It holds two full segments, which is what the oldest entry can need.
-pub const WORKING_SPACE_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -42,7 +41,8 @@ impl Config {
             max_bytes: 20 << 30,
             working_bytes: WORKING_SPACE_BYTES,
             max_age: Duration::from_secs(30 * 24 * 3600),
-            segment_size: 128 << 20,
+            // After a lowered limit, the newest entries can need two full segments.
+            segment_size: WORKING_SPACE_BYTES / 2,
             scrub_bytes_per_second: 256 << 10,
             min_snapshot_change_count: 32_768,
         }

@@ -12,7 +12,8 @@ use crate::record::{Location, packed_reference};
 #[serde(from = "EncodedEntry", into = "EncodedEntry")]
 pub enum StoredEntry {
     Delivery(StoredDelivery),
-    Gap(Gap),
+    /// With the first index that no carrier has recorded.
+    Gap(Gap, u32),
     /// It closes no slot.
     UpdateGap(Gap),
 }
@@ -22,16 +23,24 @@ impl StoredEntry {
     pub fn get_closed_slot(&self) -> Option<Slot> {
         match self {
             Self::Delivery(delivery) => Some(delivery.reference.slot),
-            Self::Gap(gap) => Some(gap.last),
+            Self::Gap(gap, _) => Some(gap.last),
             Self::UpdateGap(_) => None,
         }
     }
 
-    /// Returns the last slot under which clients see it, or `None` for a repeat, which they do not see.
+    /// Returns the last slot under which clients see it. `None` for a repeat, and for a gap over recorded updates.
     pub fn get_visible_slot(&self) -> Option<Slot> {
         match self {
             Self::Delivery(delivery) => Some(delivery.get_record()?.slot),
-            Self::Gap(gap) | Self::UpdateGap(gap) => Some(gap.last),
+            _ => Some(self.get_visible_gap()?.last),
+        }
+    }
+
+    pub fn get_visible_gap(&self) -> Option<Gap> {
+        match *self {
+            Self::Delivery(_) => None,
+            Self::Gap(gap, first_index) => (first_index <= gap.last.index()).then_some(Gap { first_index, ..gap }),
+            Self::UpdateGap(gap) => Some(gap),
         }
     }
 
@@ -47,7 +56,7 @@ pub struct StoredDelivery {
     pub reference: MessageRef,
     /// The original, if the slot has a carrier.
     pub carried: Option<MessageRef>,
-    /// Only for an original of message format 1.
+    /// Only for a record whose original has message format 1.
     pub key_hash: Option<KeyHash>,
     pub location: Location,
     pub notes: DeliveryNotes,
@@ -59,7 +68,7 @@ impl StoredDelivery {
         Self {
             reference: header.reference(),
             carried: header.is_carrier().then(|| header.origin()),
-            key_hash: header.is_format_1().then(|| header.key_hash()),
+            key_hash: (header.is_format_1() && !notes.is_repeat).then(|| header.key_hash()),
             location: Location::new(0, header),
             notes: notes.clone(),
         }
@@ -72,12 +81,6 @@ impl StoredDelivery {
     /// Returns the original, unless this delivery is a repeat.
     pub fn get_record(&self) -> Option<MessageRef> {
         (!self.notes.is_repeat).then(|| self.get_origin())
-    }
-
-    /// Returns the keys under which a lookup by idempotency key finds it.
-    pub fn list_key_hashes(&self) -> impl Iterator<Item = KeyHash> + use<> {
-        let key_hash = self.key_hash.filter(|_| !self.notes.is_repeat);
-        key_hash.into_iter().chain(key_hash.and_then(|_| self.notes.get_secondary_key(self.get_origin().slot)))
     }
 }
 
@@ -101,8 +104,9 @@ impl From<LegacyDelivery> for StoredDelivery {
 #[derive(Serialize, Deserialize)]
 enum EncodedEntry {
     LegacyDelivery(LegacyDelivery),
-    Gap(Gap),
+    LegacyGap(Gap),
     Delivery(StoredDelivery),
+    Gap(Gap, u32),
     UpdateGap(Gap),
 }
 
@@ -110,7 +114,8 @@ impl From<EncodedEntry> for StoredEntry {
     fn from(entry: EncodedEntry) -> Self {
         match entry {
             EncodedEntry::LegacyDelivery(delivery) => Self::Delivery(delivery.into()),
-            EncodedEntry::Gap(gap) => Self::Gap(gap),
+            EncodedEntry::LegacyGap(gap) => Self::Gap(gap, gap.first_index),
+            EncodedEntry::Gap(gap, first_index) => Self::Gap(gap, first_index),
             EncodedEntry::Delivery(delivery) => Self::Delivery(delivery),
             EncodedEntry::UpdateGap(gap) => Self::UpdateGap(gap),
         }
@@ -121,7 +126,7 @@ impl From<StoredEntry> for EncodedEntry {
     fn from(entry: StoredEntry) -> Self {
         match entry {
             StoredEntry::Delivery(delivery) => Self::Delivery(delivery),
-            StoredEntry::Gap(gap) => Self::Gap(gap),
+            StoredEntry::Gap(gap, first_index) => Self::Gap(gap, first_index),
             StoredEntry::UpdateGap(gap) => Self::UpdateGap(gap),
         }
     }

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::recorded::RecordedUpdates;
-use nuhaven_proto::storage::{OutdatedUpdates, SavedKey, SavedTip, UnsavedUpdate, to_displaced_reference};
+use nuhaven_proto::recorded::{FirstPrior, RecordedUpdates};
+use nuhaven_proto::storage::{OutdatedUpdates, SavedKey, UnsavedUpdate, to_displaced_reference};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,6 @@ type PrunedCopies = (
     BTreeMap<Slot, (MessageId, KeyHash, Digest)>,
 );
 type PrunedUpdate = (MessageId, KeyHash, KeyHash, u64);
-type PrunedUpdates = (BTreeMap<Slot, PrunedUpdate>, BTreeMap<Slot, (u32, u32)>);
 
 /// The sender's state in formats 1 to 5. It stays in the checkpoints until the engine has imported it.
 #[derive(Default, Serialize, Deserialize)]
@@ -38,7 +37,6 @@ pub struct Outbox {
     pub last_incarnation: Option<Seq>,
     pub unsaved: BTreeMap<MessageRef, UnsavedUpdate>,
     pub outdated_updates: Option<OutdatedUpdates>,
-    pub saved_tip: Option<SavedTip>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +45,6 @@ pub enum OutboxRecord {
     Incarnation(Seq),
     Unsaved(MessageRef, Option<UnsavedUpdate>),
     Outdated(OutdatedUpdates),
-    SavedTip(SavedTip),
 }
 
 impl OutboxRecord {
@@ -72,7 +69,6 @@ impl OutboxRecord {
             Self::Unsaved(reference, Some(update)) => _ = outbox.unsaved.insert(reference, update),
             Self::Unsaved(reference, None) => _ = outbox.unsaved.remove(&reference),
             Self::Outdated(updates) => outbox.outdated_updates = Some(updates),
-            Self::SavedTip(tip) => outbox.saved_tip = Some(tip),
         }
     }
 }
@@ -150,7 +146,7 @@ enum Record {
     PrunedCopies(PrunedCopies),
     Outdated(OutdatedUpdates),
     PrunedUpdates(Vec<(Slot, Option<PrunedUpdate>)>),
-    SavedTip(SavedTip),
+    SavedTip(MessageRef, Slot),
 }
 
 impl Record {
@@ -165,7 +161,9 @@ impl Record {
             Self::Epoch(tag) => LogRecord::Epoch(tag),
             Self::Prune(last_slots) => LogRecord::Prune(last_slots.clone(), last_slots),
             Self::Version(version) => LogRecord::Version(version),
-            Self::Delivery(delivery, prev, terms) => LogRecord::Delivery(delivery.into(), prev, None, terms),
+            Self::Delivery(delivery, prev, terms) => {
+                LogRecord::Delivery(delivery.into(), prev, FirstPrior::Unknown, terms)
+            }
             Self::CompactVotes(bytes) => LogRecord::CompactVotes(bytes),
             Self::Clock(micros) => LogRecord::Clock(micros),
             Self::Delete(offset) => LogRecord::Delete(offset),
@@ -173,8 +171,7 @@ impl Record {
             Self::SavedKey(key) => LogRecord::SavedKey(key),
             Self::KeyFiles(removed, added) => LogRecord::KeyFiles(convert_all(removed), added.map(KeyFile::from)),
             Self::Outdated(updates) => LogRecord::LegacyOutbox(OutboxRecord::Outdated(updates)),
-            Self::SavedTip(tip) => LogRecord::LegacyOutbox(OutboxRecord::SavedTip(tip)),
-            Self::PrunedTips(_) | Self::PrunedCopies(_) | Self::PrunedUpdates(_) => return None,
+            Self::PrunedTips(_) | Self::PrunedCopies(_) | Self::PrunedUpdates(_) | Self::SavedTip(..) => return None,
         })
     }
 }
@@ -215,17 +212,10 @@ struct Format3 {
     archive_start: u64,
 }
 
+/// The rest of a checkpoint of formats 4 and 5 is about copies, and is not read.
 #[derive(Default, Deserialize)]
 struct Format4 {
     outdated_updates: Option<OutdatedUpdates>,
-    _pruned_updates: PrunedUpdates,
-}
-
-/// The retention of earlier ids follows, and is not read.
-#[derive(Default, Deserialize)]
-struct Format5 {
-    _removed_slots: Vec<Slot>,
-    saved_tip: Option<SavedTip>,
 }
 
 pub fn decode_checkpoint(block: &Block) -> Result<StoredCheckpoint<Checkpoint>, StoreError> {
@@ -234,7 +224,6 @@ pub fn decode_checkpoint(block: &Block) -> Result<StoredCheckpoint<Checkpoint>, 
     let second: Format2 = decode_part(block, &mut parts, 2)?;
     let third: Format3 = decode_part(block, &mut parts, 3)?;
     let fourth: Format4 = decode_part(block, &mut parts, 4)?;
-    let fifth: Format5 = decode_part(block, &mut parts, 5)?;
     let format_1_end =
         first.segments.last().map_or(0, |segment| segment.first_position.saturating_add(segment.entry_count));
     let log = Checkpoint {
@@ -257,7 +246,6 @@ pub fn decode_checkpoint(block: &Block) -> Result<StoredCheckpoint<Checkpoint>, 
             last_incarnation: first.last_incarnation,
             unsaved: third.unsaved,
             outdated_updates: fourth.outdated_updates,
-            saved_tip: fifth.saved_tip,
         },
         ..Checkpoint::default()
     };

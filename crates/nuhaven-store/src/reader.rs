@@ -9,12 +9,12 @@ use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Slot};
 use crate::block::FORMAT_VERSION;
 use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::Key;
-use crate::shared::{Loaded, Shared};
+use crate::lookup_queue::QueuedLookup;
+use crate::shared::{Loaded, Shared, extract_message};
 use crate::state::{Floors, Segment, State};
-use crate::updates::get_duplicate_of;
 use crate::{Cursor, Delivery, Follower, ReadError, Statistics, StoreError, legacy};
 
-/// It shows records and gaps, and omits repeats. A record is *visible* under the slot of its original, and a gap under its
+/// It shows records and gaps, and omits repeats and gaps over recorded updates. A record is *visible* under the slot of its original, and a gap under its
 /// own slots.
 ///
 /// Its methods may block on a disk read, except in [`crate::run_without_files`], but never on a write or an fsync.
@@ -192,8 +192,8 @@ impl Reader {
 
     /// Runs the writer's next queued lookup, if there is one. Results are in order only if one thread calls it.
     pub fn run_lookup(&self) -> Option<FinishedLookup> {
-        let (owner, lookup) = self.shared.lookups.lock().pop()?;
-        let found = match self.read_lookup(lookup) {
+        let QueuedLookup { owner, lookup, pending_delivery } = self.shared.lookups.lock().pop()?;
+        let found = match self.read_lookup(lookup, pending_delivery) {
             Err(StoreError::Unreadable { .. }) => None,
             result => self.shared.stop_on_error(result.map(Some)),
         };
@@ -205,7 +205,7 @@ impl Reader {
         self.shared.cancel_read_retries();
     }
 
-    fn read_lookup(&self, lookup: Lookup) -> Result<Found, StoreError> {
+    fn read_lookup(&self, lookup: Lookup, pending_delivery: Option<MessageRef>) -> Result<Found, StoreError> {
         let (shared, find) = (&*self.shared, |key| self.shared.find_and_load_index(key));
         Ok(match lookup {
             Lookup::Id(slot) => find(Key::Slot(slot))?.map(|(_, delivery)| delivery.reference).into(),
@@ -215,12 +215,12 @@ impl Reader {
                 found
                     .map_or(Found::NothingBefore(end_position), |(_, delivery)| Found::Reference(delivery.get_origin()))
             }
-            Lookup::DuplicateOf(alias) => get_duplicate_of(alias, shared.find_message(alias, find)?).into(),
             Lookup::Update(origin) => shared.find_record(origin, find)?.into(),
-            Lookup::Message(reference) => match shared.read_open_message(reference)? {
-                None => shared.read_retained_message(reference)?,
-                message => message.into(),
+            Lookup::Message(reference) => match shared.read_message(pending_delivery.unwrap_or(reference))? {
+                Found::Message(message) => Some(extract_message(*message, reference)).into(),
+                found => found,
             },
+            Lookup::Delivery(_) if let Some(reference) = pending_delivery => shared.read_message(reference)?,
             Lookup::Delivery(slot) => shared.read_delivered_message(find(Key::Slot(slot))?)?,
         })
     }

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message};
+use nuhaven_proto::recorded::FirstPrior;
 use nuhaven_proto::storage::{EntryKey, SavedKey};
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -46,7 +47,7 @@ pub enum LogRecord {
     /// A new message, and the votes for it in the same sync.
     Version(StoredVersion),
     /// With the slot of `prev` for the first delivery of an incarnation.
-    Delivery(StoredDelivery, Option<Slot>, Option<Bytes>, HeaderTerms),
+    Delivery(StoredDelivery, Option<Slot>, FirstPrior, HeaderTerms),
     /// The encoded [`CompactVote`]s of one sync.
     CompactVotes(Bytes),
     /// A reading of the log's clock.
@@ -157,7 +158,7 @@ impl Location {
     }
 }
 
-/// The second copy of an open message is stored as a version of its slot with the inverted id. It is therefore
+/// The second copy of a blob, or of a pending message of log formats 1 to 5, is stored as a version of its slot with the inverted id. It is therefore
 /// relocated and closed like the first.
 pub fn to_mirror_reference(reference: MessageRef) -> MessageRef {
     MessageRef { id: MessageId(reference.id.0.map(|byte| !byte)), ..reference }

@@ -223,7 +223,6 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result
     recovered.recorded = state.log.recorded.clone();
     recovered.frontier = state.log.frontier.clone();
     recovered.unsaved_updates = state.log.legacy_outbox.unsaved.clone();
-    recovered.saved_tip = state.log.legacy_outbox.saved_tip;
     recovered.outdated_updates = state.log.legacy_outbox.outdated_updates;
     recovered.last_incarnation = state.log.legacy_outbox.last_incarnation;
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {
@@ -295,6 +294,10 @@ fn replay_segment(
     }
     if replay.state.format_version == 1 {
         replay.state.adopt_wall_clock();
+    }
+    // The keys of formats 1 and 2 last only as long as their messages.
+    if replay.state.format_version < 3 {
+        replay.state.log.key_horizon_micros = replay.state.log.clock_micros.saturating_add(1);
     }
     Ok(Some(replay))
 }

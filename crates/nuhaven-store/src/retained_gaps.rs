@@ -28,7 +28,7 @@ impl RetainedGaps {
         while has_gaps && !positions.is_empty() {
             for position in reader.find_candidates(&mut positions, &clauses, Direction::Forward, MAX_STEP_ENTRY_COUNT) {
                 if let Ok(Some(entries)) = reader.shared.read_stored_entries(position..position + 1)
-                    && let [StoredEntry::Gap(gap)] = entries[..]
+                    && let [StoredEntry::Gap(gap, _)] = entries[..]
                 {
                     gaps.insert(gap);
                 }

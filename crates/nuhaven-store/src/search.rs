@@ -44,7 +44,7 @@ impl Direction {
 }
 
 impl Reader {
-    /// Empty if only repeats follow `after`. Stops before a damaged message, or fails if that is the first entry.
+    /// Empty if no visible entry follows `after`. Stops before a damaged message, or fails if that is the first entry.
     pub fn read_entries(&self, after: Cursor, options: ReadOptions) -> Result<Vec<Entry>, ReadError> {
         let mut range = after..self.get_end_cursor();
         loop {
@@ -114,7 +114,7 @@ impl Reader {
         Ok(self.search_aliases(positions, &[Clause::for_all_aliases()])?.into_iter().map(|(alias, _)| alias).collect())
     }
 
-    /// Removes a prefix from `positions` with bounded work, and counts its retained repeats. It reads no message.
+    /// Removes a prefix from `positions` with bounded work, and counts the entries in it that reads omit. It reads no message.
     pub fn count_repeats(&self, positions: &mut Range<u64>) -> Result<u64, ReadError> {
         let start = positions.start.max(self.get_oldest_cursor().position).min(positions.end);
         let Some(entries) =
@@ -246,8 +246,8 @@ impl Reader {
         Some(candidates)
     }
 
-    /// Loads the entries of a nonempty prefix of `positions`, each with whether it is the gap of a lost message. A
-    /// repeat gives `None`.
+    /// Loads the entries of a nonempty prefix of `positions`, each with whether it is the gap of a lost message. An
+    /// entry that clients do not see gives `None`.
     fn load_bodies(
         &self,
         positions: &[u64],
@@ -269,7 +269,9 @@ impl Reader {
         // The loop continues after an error, so that all damage in the range is repaired in one round trip.
         for (&position, stored_entry) in positions.iter().zip(stored_entries) {
             let body = match stored_entry {
-                StoredEntry::Gap(gap) | StoredEntry::UpdateGap(gap) => Ok(Some((EntryBody::Gap(gap), false))),
+                StoredEntry::Gap(..) | StoredEntry::UpdateGap(_) => {
+                    Ok(stored_entry.get_visible_gap().map(|gap| (EntryBody::Gap(gap), false)))
+                }
                 StoredEntry::Delivery(stored) if stored.notes.is_repeat => Ok(None),
                 StoredEntry::Delivery(stored) => {
                     let (MessageRef { slot: last, id }, location) = (stored.get_origin(), stored.location);

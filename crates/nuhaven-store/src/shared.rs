@@ -269,12 +269,15 @@ impl Shared {
         }
     }
 
-    /// Reads the message of the slot `reference`, or the original `reference` from the carrier that has recorded it.
+    /// Reads the open or delivered message of the slot `reference`, or else the carrier that has recorded that original.
+    pub fn read_message(&self, reference: MessageRef) -> Result<Found, StoreError> {
+        self.read_open_message(reference)?
+            .map_or_else(|| self.read_retained_message(reference), |message| Ok(Some(message).into()))
+    }
+
+    /// Like [`Self::read_message`], without the open messages.
     pub fn read_retained_message(&self, reference: MessageRef) -> Result<Found, StoreError> {
-        Ok(match self.read_delivered_message(self.find_message(reference, |key| self.find_and_load_index(key))?)? {
-            Found::Message(message) => Some(extract_message(*message, reference)).into(),
-            found => found,
-        })
+        self.read_delivered_message(self.find_message(reference, |key| self.find_and_load_index(key))?)
     }
 
     /// Reads the message of a delivery that a search has `found`.
@@ -403,12 +406,6 @@ impl Shared {
     pub fn is_lost(&self, reference: MessageRef, location: Location, with_payload: bool) -> bool {
         let is_unrepairable = self.damage.lock().unrepairable.contains(&reference);
         is_unrepairable && self.is_corrupt(reference, location, with_payload)
-    }
-
-    /// Like [`Self::is_lost`], but a member that has not answered in time counts as lacking the message.
-    pub fn is_abandoned(&self, reference: MessageRef, location: Location) -> bool {
-        let is_overdue = self.damage.lock().overdue.contains(&reference);
-        self.is_lost(reference, location, true) || is_overdue && self.is_corrupt(reference, location, true)
     }
 
     /// Returns whether the bytes of a message are wrong or cut off. A failed read does not show that, because the disk

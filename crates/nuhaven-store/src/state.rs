@@ -6,11 +6,9 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::message::{Header, Message};
-use nuhaven_proto::recorded::RecordedUpdates;
-use nuhaven_proto::storage::Gap;
+use nuhaven_proto::message::Message;
+use nuhaven_proto::recorded::{FirstPrior, RecordedUpdates};
 use nuhaven_proto::types::{KeyHash, MessageRef, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
@@ -392,17 +390,22 @@ impl State {
         self.iter_files().map(|(_, size)| size).sum()
     }
 
+    pub fn iter_snapshots(&self) -> impl Iterator<Item = Snapshot> {
+        Some(self.log.snapshot)
+            .filter(|snapshot| *snapshot != self.required_snapshot)
+            .into_iter()
+            .chain([self.required_snapshot])
+    }
+
     /// Returns each file in use with its size.
     pub fn iter_files(&self) -> impl Iterator<Item = (FileId, u64)> {
-        let new_snapshot = Some(self.log.snapshot).filter(|snapshot| *snapshot != self.required_snapshot);
-        let snapshots = new_snapshot.into_iter().chain([self.required_snapshot]);
         [
             (FileId::Archive, self.log.archive_size),
             (FileId::Journal, self.journal_size),
             (FileId::Reserve, self.reserve_size),
         ]
         .into_iter()
-        .chain(snapshots.map(|snapshot| (snapshot.file(), snapshot.size)))
+        .chain(self.iter_snapshots().map(|snapshot| (snapshot.file(), snapshot.size)))
         .filter(|(_, size)| *size > 0)
         .chain(self.log.segments.iter().map(|segment| (segment.file(), segment.size)))
         .chain(self.log.key_files.iter().map(|file| (file.file(), file.size)))
@@ -437,10 +440,10 @@ impl State {
             }
             LogRecord::Entry(entry, prev) => {
                 let terms = entry.as_delivery().map(|delivery| list_header_terms(None, &delivery.notes));
-                self.apply_entry(entry, prev, None, &terms.unwrap_or_default());
+                self.apply_entry(entry, prev, FirstPrior::Unknown, &terms.unwrap_or_default());
             }
-            LogRecord::Delivery(delivery, prev, first_header, terms) => {
-                self.apply_entry(StoredEntry::Delivery(delivery), prev, first_header, &terms)
+            LogRecord::Delivery(delivery, prev, first_prior, terms) => {
+                self.apply_entry(StoredEntry::Delivery(delivery), prev, first_prior, &terms)
             }
             LogRecord::Clock(micros) => self.set_clock(micros),
             LogRecord::Delete(offset) => {
@@ -483,7 +486,7 @@ impl State {
         self.log.open_versions.discard_message(to_mirror_reference(reference), Votes::NONE);
     }
 
-    fn apply_delivery(&mut self, delivery: &StoredDelivery, prev: Option<Slot>, first_header: Option<Bytes>) {
+    fn apply_delivery(&mut self, delivery: &StoredDelivery, prev: Option<Slot>, first_prior: FirstPrior) {
         let (MessageRef { slot, id }, origin) = (delivery.reference, delivery.get_origin());
         self.retain_offset(delivery.location.offset);
         let time = delivery.notes.delivered_at_micros | UNDATED_BIT;
@@ -492,12 +495,7 @@ impl State {
         self.log.open_versions.close_slots(slot.index(), slot);
         self.log.legacy_outbox.unsaved.remove(&delivery.reference);
         self.log.frontier.advance(slot, Some(id), prev);
-        match first_header.and_then(|bytes| Header::decode(bytes).ok()) {
-            Some(header) => self.log.recorded.record_delivery(&header),
-            None => {
-                self.log.recorded.record_update_gap(Gap { first_index: 0, last: origin.slot, last_id: Some(origin.id) })
-            }
-        }
+        self.log.recorded.raise_end(origin.slot, Some(origin.id), first_prior);
         if delivery.carried.is_some() {
             self.active_segment_mut().has_carriers = true;
             self.log.carried_floors.extend(delivery.get_record().map(|record| record.slot));
@@ -508,16 +506,10 @@ impl State {
         }
     }
 
-    fn apply_entry(
-        &mut self,
-        entry: StoredEntry,
-        prev: Option<Slot>,
-        first_header: Option<Bytes>,
-        header_terms: &[Term],
-    ) {
+    fn apply_entry(&mut self, entry: StoredEntry, prev: Option<Slot>, first_prior: FirstPrior, header_terms: &[Term]) {
         match entry {
-            StoredEntry::Delivery(ref delivery) => self.apply_delivery(delivery, prev, first_header),
-            StoredEntry::Gap(gap) => {
+            StoredEntry::Delivery(ref delivery) => self.apply_delivery(delivery, prev, first_prior),
+            StoredEntry::Gap(gap, _) => {
                 self.log.gap_floors.extend([gap.last]);
                 self.log.open_versions.close_slots(self.log.frontier.get_next_index(gap.last), gap.last);
                 self.log.frontier.advance(gap.last, gap.last_id, None);

@@ -48,8 +48,3 @@ impl Shared {
         self.state.read().log.carried_floors.contains(origin)
     }
 }
-
-/// See [`nuhaven_proto::storage::Lookup::DuplicateOf`], given the result of [`Shared::find_message`].
-pub fn get_duplicate_of(alias: MessageRef, found: Match) -> Option<MessageRef> {
-    Some(MessageRef { id: found?.1.notes.duplicate_of?, ..alias })
-}

@@ -6,10 +6,10 @@ use std::sync::{Arc, atomic::Ordering};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use nuhaven_proto::message::{Message, UpdateDigest};
+use nuhaven_proto::message::Message;
+use nuhaven_proto::recorded::FirstPrior;
 use nuhaven_proto::storage::{
-    EntryKey, Found, Gap, Lookup, LookupOwner, MAX_ENTRY_SIZE, NotInMemory, Origin, Record, SavedKey, Storage,
-    to_displaced_reference,
+    EntryKey, Found, Gap, Lookup, LookupOwner, MAX_ENTRY_SIZE, NotInMemory, Record, SavedKey, Storage,
 };
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use smallvec::SmallVec;
@@ -19,13 +19,9 @@ use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::{Key, terms::list_header_terms};
 use crate::key_file::{find_saved_key, select_key};
 use crate::legacy::OutboxRecord;
-use crate::record::{
-    CLIENT_ORIGIN_BIT, Location, LogRecord, PEER_ORIGIN_BIT, PermanentRecord, RETIRED_ORIGIN_BIT, StoredMessage,
-    to_mirror_reference,
-};
+use crate::record::{Location, LogRecord, PermanentRecord, StoredMessage, to_mirror_reference};
 use crate::retained_gaps::RetainedGaps;
 use crate::shared::{Shared, extract_message};
-use crate::updates::get_duplicate_of;
 
 /// Queues and maps that a burst has grown shrink back to this capacity.
 pub(crate) const RETAINED_CAPACITY: usize = 2048;
@@ -70,13 +66,14 @@ struct Overlay {
     deliveries: HashMap<Slot, (u64, MessageId)>,
     /// The deliveries that are no repeats, by the id of their original.
     records: HashMap<MessageId, (u64, StoredDelivery)>,
-    /// The ids of the originals with each idempotency key or secondary key, in order.
+    /// The ids of the originals with each idempotency key, in order.
     keys: HashMap<(MemberId, KeyHash), SmallVec<[MessageId; 1]>>,
     /// By `key_hash` and `is_from_client`.
     saved_keys: HashMap<(KeyHash, bool), (u64, SavedKey)>,
     /// `None` for a removed blob.
     blobs: HashMap<EntryKey, (u64, Option<Bytes>)>,
     gaps: Vec<(u64, Gap)>,
+    update_gaps: Vec<(u64, Gap)>,
 }
 
 impl Writer {
@@ -110,6 +107,7 @@ impl Writer {
             });
             self.overlay.keys.shrink_to(self.overlay.deliveries.capacity());
             self.overlay.gaps.retain(|(batch, _)| *batch > durable_batch);
+            self.overlay.update_gaps.retain(|(batch, _)| *batch > durable_batch);
         }
     }
 
@@ -137,14 +135,6 @@ impl Writer {
             None => Ok(self.shared.try_find_delivery(Key::Slot(slot), 0)?.map(|(_, delivery)| delivery.reference)),
             pending => Ok(pending),
         }
-    }
-
-    fn try_find_duplicate_of(&self, alias: MessageRef) -> Result<Option<MessageRef>, NotInMemory> {
-        let found = match self.find_pending_record(alias) {
-            Some(delivery) => Some((0, delivery.clone())),
-            None => self.shared.find_message(alias, |key| self.shared.try_find_delivery(key, 0))?,
-        };
-        Ok(get_duplicate_of(alias, found))
     }
 
     fn try_find_record(&self, origin: MessageRef) -> Result<Option<MessageRef>, NotInMemory> {
@@ -216,6 +206,14 @@ impl Writer {
         self.operations.push_back(Operation::Message(reference, message.clone()));
     }
 
+    /// Returns one more than the highest index in the chain of `slot` that a record or a gap over updates covers.
+    fn get_visible_end(&self, slot: Slot) -> u32 {
+        let records = self.overlay.records.values().map(|(_, delivery)| delivery.get_origin().slot);
+        let pending = records.chain(self.overlay.update_gaps.iter().map(|(_, gap)| gap.last));
+        let durable_end = self.shared.state.read().log.visible_floors.get_floor(slot);
+        pending.filter(|last| last.chain() == slot.chain()).map(Slot::end).fold(durable_end, u32::max)
+    }
+
     fn list_pending_gaps(&self, slot: Slot) -> impl Iterator<Item = &Gap> {
         self.overlay.gaps.iter().map(|(_, gap)| gap).filter(move |gap| gap.last.chain() == slot.chain())
     }
@@ -226,14 +224,6 @@ impl Storage for Writer {
         let (overlay, batch) = (&mut self.overlay, self.batch);
         let operation = match record {
             Record::Message(message) => return self.append_message(message.header().reference(), message),
-            Record::Displaced(message) => {
-                let reference = to_displaced_reference(message.header().reference());
-                self.append_message(reference, message);
-                Operation::Message(to_mirror_reference(reference), message.clone())
-            }
-            Record::Mirror(message) => {
-                Operation::Message(to_mirror_reference(message.header().reference()), message.clone())
-            }
             Record::Repair(message) => {
                 overlay.messages.insert(message.header().reference(), (batch, Some(message.clone())));
                 Operation::Repair(message.clone())
@@ -244,33 +234,23 @@ impl Storage for Writer {
                 Operation::Record(LogRecord::Discard(reference))
             }
             Record::Votes(reference, votes) => Operation::Record(LogRecord::Votes(reference, votes)),
-            Record::Origin(reference, origin) => {
-                let bit = match origin {
-                    Origin::Client => CLIENT_ORIGIN_BIT,
-                    Origin::Peer => PEER_ORIGIN_BIT,
-                    Origin::Retired => RETIRED_ORIGIN_BIT,
-                };
-                Operation::Record(LogRecord::Votes(reference, bit))
-            }
             Record::Delivery(header, notes) => {
                 let (reference, delivery) = (header.reference(), StoredDelivery::new(header, notes));
                 overlay.deliveries.insert(reference.slot, (batch, reference.id));
                 if let Some(MessageRef { slot, id }) = delivery.get_record() {
                     overlay.records.insert(id, (batch, delivery.clone()));
-                    for key_hash in delivery.list_key_hashes() {
+                    if let Some(key_hash) = delivery.key_hash {
                         overlay.keys.entry((slot.sender, key_hash)).or_default().push(id);
                     }
                 }
                 let prev = header.prev().filter(|_| reference.slot.index() == 0).map(|prev| prev.slot);
                 let terms = list_header_terms(Some(header), notes);
-                Operation::Record(LogRecord::Delivery(
-                    delivery,
-                    prev,
-                    (header.origin_slot().index() == 0).then(|| header.to_detached().bytes().clone()),
-                    terms,
-                ))
+                Operation::Record(LogRecord::Delivery(delivery, prev, FirstPrior::from_header(header), terms))
             }
-            Record::UpdateGap(gap) => Operation::Record(LogRecord::Entry(StoredEntry::UpdateGap(gap), None)),
+            Record::UpdateGap(gap) => {
+                overlay.update_gaps.push((batch, gap));
+                Operation::Record(LogRecord::Entry(StoredEntry::UpdateGap(gap), None))
+            }
             Record::EchoFloor(slot) => Operation::Record(LogRecord::EchoFloor(slot)),
             Record::Entry(key, value) => {
                 assert!(
@@ -286,9 +266,10 @@ impl Storage for Writer {
             }
             Record::LegacyOutboxImported => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Imported)),
             Record::Gap(gap) => {
-                overlay.gaps.push((batch, gap));
+                let first_index = gap.first_index.max(self.get_visible_end(gap.last));
+                self.overlay.gaps.push((batch, gap));
                 self.retained_gaps.insert(gap);
-                Operation::Record(LogRecord::Entry(StoredEntry::Gap(gap), None))
+                Operation::Record(LogRecord::Entry(StoredEntry::Gap(gap, first_index), None))
             }
             Record::Evidence(evidence) => {
                 let [first, second] =
@@ -296,16 +277,10 @@ impl Storage for Writer {
                 Operation::Record(LogRecord::Permanent(PermanentRecord::Evidence(first, second)))
             }
             Record::Roster(bytes) => Operation::Record(LogRecord::Permanent(PermanentRecord::Roster(bytes.clone()))),
-            Record::Unsaved(reference, update) => {
-                Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Unsaved(reference, update)))
-            }
             Record::SavedKey(key) => {
                 overlay.saved_keys.insert((key.key_hash, key.is_from_client), (batch, key));
                 Operation::Record(LogRecord::SavedKey(key))
             }
-            Record::SavedTip(tip) => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::SavedTip(tip))),
-            Record::Outdated(updates) => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Outdated(updates))),
-            Record::Incarnation(seq) => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Incarnation(seq))),
         };
         self.operations.push_back(operation);
     }
@@ -335,7 +310,9 @@ impl Storage for Writer {
         let message = self.find_pending_message(reference).unwrap_or_else(|| {
             self.run_read(|shared| shared.read_open_message(reference)).or_else(|| self.restore_from_mirror(reference))
         });
-        message.or_else(|| self.run_read(|shared| Ok(shared.read_retained_message(reference)?.into_message())))
+        let message =
+            message.or_else(|| self.run_read(|shared| Ok(shared.read_retained_message(reference)?.into_message())));
+        Some(extract_message(message?, reference))
     }
 
     fn read_blob(&mut self, key: EntryKey) -> Option<Bytes> {
@@ -354,11 +331,6 @@ impl Storage for Writer {
         self.shared.state.read().get_key_horizon_micros()
     }
 
-    fn may_become_readable(&mut self, reference: MessageRef) -> bool {
-        let found = self.run_read(|shared| shared.find_delivery(Key::Slot(reference.slot)));
-        found.is_some_and(|(_, delivery)| !self.shared.is_abandoned(reference, delivery.location))
-    }
-
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {
         self.evict_durable_batches();
         Some(self.find_pending_delivery(slot).or_else(|| Some(self.find_delivery(Key::Slot(slot))?.reference))?.id)
@@ -370,17 +342,7 @@ impl Storage for Writer {
         durable.or_else(|| self.find_pending_key(sender, key_hash))
     }
 
-    fn find_duplicate_of(&mut self, alias: MessageRef) -> Option<MessageId> {
-        self.evict_durable_batches();
-        let found = self.try_find_duplicate_of(alias).unwrap_or_else(|NotInMemory| {
-            self.run_read(|shared| {
-                Ok(get_duplicate_of(alias, shared.find_message(alias, |key| shared.find_delivery(key))?))
-            })
-        });
-        Some(found?.id)
-    }
-
-    fn find_saved_key(&mut self, key_hash: KeyHash, _may_be_retained: bool) -> Option<SavedKey> {
+    fn find_saved_key(&mut self, key_hash: KeyHash) -> Option<SavedKey> {
         self.evict_durable_batches();
         let durable = self.run_read(|shared| find_saved_key(shared, key_hash));
         let pending = [false, true].map(|is_from_client| self.overlay.saved_keys.get(&(key_hash, is_from_client)));
@@ -406,7 +368,6 @@ impl Storage for Writer {
                     .or_else(|| self.find_pending_key(sender, key_hash))
                     .into()
             }
-            Lookup::DuplicateOf(alias) => self.try_find_duplicate_of(alias)?.into(),
             Lookup::Update(origin) => self.try_find_record(origin)?.into(),
             Lookup::Message(reference) => self.try_read_message(reference)?.into(),
             Lookup::Delivery(slot) => {
@@ -425,7 +386,12 @@ impl Storage for Writer {
     }
 
     fn start_lookups(&mut self, owner: LookupOwner, lookups: &[Lookup]) {
-        self.shared.lookups.lock().push(owner, lookups);
+        let find_pending = |lookup| match lookup {
+            Lookup::Message(origin) => self.find_pending_carrier(origin),
+            Lookup::Delivery(slot) => self.find_pending_delivery(slot),
+            _ => None,
+        };
+        self.shared.lookups.lock().push(owner, lookups.iter().map(|&lookup| (lookup, find_pending(lookup))));
         self.shared.lookups_changed.notify_one();
     }
 
@@ -446,20 +412,6 @@ impl Storage for Writer {
     fn get_gap_floor(&mut self, slot: Slot) -> u32 {
         let durable_floor = self.shared.state.read().log.gap_floors.get_floor(slot);
         self.list_pending_gaps(slot).map(|gap| gap.last.index() + 1).fold(durable_floor, u32::max)
-    }
-
-    // These four go with the old publisher, which is their last caller.
-    fn count_free_keys(&mut self) -> u64 {
-        u64::MAX
-    }
-    fn find_pruned_copy(&mut self, _: Slot, _: Slot) -> Option<(MessageId, bool)> {
-        None
-    }
-    fn get_pruned_tip(&mut self, _: MemberId) -> Option<UpdateDigest> {
-        None
-    }
-    fn list_pruned_uses(&mut self, _: Slot, _: KeyHash, _: u64) -> Vec<(MessageRef, KeyHash)> {
-        vec![]
     }
 
     fn mark_unrepairable(&mut self, reference: MessageRef) {

@@ -150,7 +150,7 @@ impl Publisher {
     }
 
     fn find_saved_key(&self, log: &mut Log, key_hash: KeyHash) -> Option<SavedKey> {
-        log.storage.find_saved_key(key_hash, true).or_else(|| {
+        log.storage.find_saved_key(key_hash).or_else(|| {
             // In log formats 1 and 2, a key lasts as long as its message.
             let reference = log.storage.find_by_key(self.member_id, key_hash)?;
             let message =
@@ -161,9 +161,8 @@ impl Publisher {
 
     /// Returns the saved key of the update with `outbox_id`.
     pub(super) fn find_by_outbox_id(&self, log: &mut Log, outbox_id: OutboxId) -> Option<SavedKey> {
-        (self.find_saved_key(log, outbox_id.key_hash).filter(|key| get_outbox_id(log, key).matches(outbox_id))).or_else(
-            || log.storage.find_saved_key(derive_forwarding_key(outbox_id), true).filter(|key| key.is_from_client),
-        )
+        (self.find_saved_key(log, outbox_id.key_hash).filter(|key| get_outbox_id(log, key).matches(outbox_id)))
+            .or_else(|| log.storage.find_saved_key(derive_forwarding_key(outbox_id)).filter(|key| key.is_from_client))
     }
 
     /// A key precedes its delivery in the log, so a crash can leave it pending.
@@ -198,8 +197,8 @@ pub fn save_key(log: &mut Log, unix_micros: u64, header: &Header, is_from_client
     key.timestamp_micros =
         key.timestamp_micros.map(|micros| if is_from_client { micros } else { micros.min(unix_micros) });
     // In format 1 an update can have several ids, and clients see the first.
-    let is_copy = header.is_format_1()
-        && log.storage.find_saved_key(key.key_hash, true).is_some_and(|first| !key.supersedes(&first));
+    let is_copy =
+        header.is_format_1() && log.storage.find_saved_key(key.key_hash).is_some_and(|first| !key.supersedes(&first));
     if !is_copy {
         log.append(Record::SavedKey(key));
     }

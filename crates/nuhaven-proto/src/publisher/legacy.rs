@@ -35,8 +35,7 @@ impl Publisher {
         // Two copies replace each other if the original is delivered after all.
         let mut visited_ids = BTreeSet::new();
         while visited_ids.insert(old_id) {
-            let key =
-                log.storage.find_saved_key(derive_replacement_key(old_id), true).filter(|key| key.is_from_client)?;
+            let key = log.storage.find_saved_key(derive_replacement_key(old_id)).filter(|key| key.is_from_client)?;
             old_id = key.reference.id;
             let pending = self.outbox.find_by_id(old_id).and_then(|number| self.outbox.get(number).reference());
             if let Some(update) = pending.or_else(|| log.storage.find_update(old_id)) {

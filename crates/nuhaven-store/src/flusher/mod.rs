@@ -123,7 +123,7 @@ impl Flusher {
             key_merge: None,
             merge_step_position: 0,
             scrub: scrub::Scrub::default(),
-            blob_queue: VecDeque::new(),
+            blob_queue: blob_copies::BlobQueue::default(),
             last_maintenance: None,
             last_eviction: (Duration::ZERO, 0),
             start_follower: None,

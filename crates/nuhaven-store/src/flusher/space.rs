@@ -42,12 +42,12 @@ impl Flusher {
     }
 
     /// Returns the space that no pruning can free. A pruned file stays while [`MAX_COPY_RATIO`] allows no copy, so open
-    /// messages occupy up to a third more than a copy. Each open version and value is also in a snapshot and in its replacement.
+    /// messages occupy up to a third more than a copy.
     fn estimate_exempt_size(&self, state: &State) -> u64 {
         let open = state.log.open_versions.totals();
         self.estimate_copy_size(state, open.version_count, open.message_bytes) / MAX_COPY_RATIO * (MAX_COPY_RATIO + 1)
-            + 2 * open.version_count * RECORD_SIZE
-            + 3 * state.log.values.size()
+            + state.log.values.size()
+            + state.iter_snapshots().map(|snapshot| snapshot.size).sum::<u64>()
             + state.log.archive_size
     }
 

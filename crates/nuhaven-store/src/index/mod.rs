@@ -82,9 +82,8 @@ impl Key {
     fn list_keys(delivery: &StoredDelivery) -> impl Iterator<Item = Self> + use<> {
         let (slot, record) = (delivery.reference.slot, delivery.get_record());
         let carried = record.filter(|_| delivery.carried.is_some()).map(|record| Self::Carried(record.slot));
-        let unique_keys = [Some(Self::Slot(slot)), record.map(|record| Self::Id(record.id)), carried];
-        let key_hashes = delivery.list_key_hashes().map(move |key_hash| Self::Idempotency(slot.sender, key_hash));
-        unique_keys.into_iter().flatten().chain(key_hashes)
+        let idempotency = delivery.key_hash.map(|key_hash| Self::Idempotency(slot.sender, key_hash));
+        [Some(Self::Slot(slot)), record.map(|record| Self::Id(record.id)), carried, idempotency].into_iter().flatten()
     }
 }
 

@@ -75,7 +75,7 @@ pub fn list_header_terms(header: Option<&Header>, notes: &DeliveryNotes) -> Head
 pub fn iter_entry_terms(entry: &StoredEntry) -> impl Iterator<Item = Term> + use<> {
     let rare_term = match entry {
         StoredEntry::Delivery(delivery) => delivery.notes.duplicate_of.map(|id| Kind::Alias.to_term(hash_id(id))),
-        StoredEntry::Gap(_) | StoredEntry::UpdateGap(_) => Some(Kind::Gap.to_term(0)),
+        StoredEntry::Gap(..) | StoredEntry::UpdateGap(_) => Some(Kind::Gap.to_term(0)),
     };
     entry.get_visible_slot().map(|slot| Kind::Sender.to_term(slot.sender.0.into())).into_iter().chain(rare_term)
 }

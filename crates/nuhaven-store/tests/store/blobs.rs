@@ -55,6 +55,23 @@ fn lasting_blob_survives_the_loss_of_any_sector_and_is_repaired() {
 }
 
 #[test]
+fn blob_is_copied_after_2_s_in_an_idle_log_and_after_15_s_in_a_busy_one() {
+    for (is_busy, expected_seconds) in [(false, 2), (true, 15)] {
+        let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
+        let (mut store, messages) = (open_store(&disk, 1), create_chain(1, 0..20, 10));
+        store.flusher.run_maintenance(store.now).unwrap();
+        store.commit_records(&[Record::Blob(KEY, Some(&[200; 60_000]))]);
+        let seconds = (1..20).find(|&seconds| {
+            store.deliver_messages(&messages[seconds - 1..][..is_busy.into()]);
+            store.now.monotonic += std::time::Duration::from_secs(1);
+            store.flusher.run_maintenance(store.now).unwrap();
+            open_store(&list_damaged_disks(&disk, 200)[0], 2).writer.read_blob(KEY).is_some()
+        });
+        assert_eq!(seconds, Some(expected_seconds));
+    }
+}
+
+#[test]
 fn replaced_blob_never_falls_back_to_its_earlier_value() {
     let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
     let mut store = open_store(&disk, 1);

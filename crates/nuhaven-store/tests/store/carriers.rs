@@ -62,6 +62,26 @@ fn clients_see_each_update_once_under_its_original() {
 }
 
 #[test]
+fn gap_over_slots_shows_only_the_updates_that_no_carrier_has_recorded() {
+    let (disk, originals, notes) = (MemoryFileSystem::default(), create_chain(0, 0..3, 10), DeliveryNotes::default());
+    let carriers = Vec::from_iter((0..).zip(&originals).map(|(index, original)| create_carrier(index, original)));
+    let [hidden, clipped] =
+        [(0, 1), (2, 5)].map(|(first_index, last)| Gap { first_index, last: create_slot(0, last), last_id: None });
+    let mut store = TestStore::open(&disk, 1);
+    store.deliver_messages(&carriers[..2]);
+    store.commit_records(&[
+        Record::Gap(hidden),
+        Record::Message(&carriers[2]),
+        Record::Delivery(carriers[2].header(), &notes),
+        Record::Gap(clipped),
+    ]);
+    let mut store = TestStore::open(&disk, 2);
+    let gaps = store.read_all_entries().unwrap().into_iter().filter(|entry| matches!(entry.body, EntryBody::Gap(_)));
+    assert!(gaps.map(|entry| entry.body).eq([EntryBody::Gap(Gap { first_index: 3, ..clipped })]));
+    assert_eq!(store.writer.list_dropped_indexes(create_slot(0, 0)), [0..0, 0..6]);
+}
+
+#[test]
 fn origin_of_the_last_carrier_outlives_pruning() {
     let disk = MemoryFileSystem::default();
     let (store, originals, carriers) = write_log(&disk);

@@ -77,7 +77,7 @@ fn restarts_add_no_age() {
         let mut store = TestStore::try_open(disk.clone(), config.clone()).unwrap();
         store.flusher.run_maintenance(store.now).unwrap();
         store.deliver_messages(&create_chain(0, index..index + 1, 10));
-        assert!(store.writer.find_saved_key(create_key().key_hash, true).is_some(), "expired at restart {index}");
+        assert!(store.writer.find_saved_key(create_key().key_hash).is_some(), "expired at restart {index}");
     }
 }
 
@@ -92,7 +92,7 @@ fn key_is_dated_by_the_clock_at_its_flush() {
     store.commit_records(&[Record::SavedKey(create_key())]);
     let is_saved = [(); 2].map(|()| {
         store.advance_minutes(1).unwrap();
-        store.writer.find_saved_key(create_key().key_hash, true).is_some()
+        store.writer.find_saved_key(create_key().key_hash).is_some()
     });
     assert_eq!(is_saved, [true, false]);
 }

@@ -182,7 +182,7 @@ impl Event {
 struct ModelEntry {
     /// `None` for a gap over updates.
     closed_slot: Option<Slot>,
-    /// `None` for a repeat.
+    /// `None` for a repeat, and for a gap over recorded updates.
     visible_slot: Option<Slot>,
     body: EntryBody,
 }
@@ -304,11 +304,14 @@ impl Model {
             }
             Event::Gap(gap) => {
                 self.permanent.frontier.advance(gap.last, gap.last_id, None);
+                let visible =
+                    Gap { first_index: gap.first_index.max(self.permanent.recorded.get_end(gap.last)), ..*gap };
                 self.permanent.recorded.record_gap(*gap);
+                let visible_slot = (visible.first_index <= gap.last.index()).then_some(gap.last);
                 self.entries.push(ModelEntry {
                     closed_slot: Some(gap.last),
-                    visible_slot: Some(gap.last),
-                    body: EntryBody::Gap(*gap),
+                    visible_slot,
+                    body: EntryBody::Gap(visible),
                 });
             }
             Event::UpdateGap(gap) => {
@@ -376,7 +379,10 @@ impl Model {
             let is_readable =
                 is_recorded || delivered_id == Some(reference.id) || self.open_messages.contains_key(&reference);
             assert_eq!(store.writer.read_message(reference).as_ref(), is_readable.then_some(&message));
-            assert_eq!(store.look_up(Lookup::Message(reference)), is_readable.then(|| message.clone()).into());
+            // The background reader does not see that a message is closed until that is durable.
+            if is_readable || store.writer.try_look_up(Lookup::Message(reference)).is_ok() {
+                assert_eq!(store.look_up(Lookup::Message(reference)), is_readable.then(|| message.clone()).into());
+            }
 
             let mut keyed = records.clone().filter(|header| header.is_format_1() && header.key_hash() == key_hash);
             let first = keyed.find(|header| header.slot().sender == slot.sender).map(Header::origin);

@@ -67,7 +67,6 @@ fn outage_fails_client_reads_and_lookups_but_not_the_store() {
     for lookup in [
         Lookup::Id(reference.slot),
         Lookup::Key(MemberId(0), create_key_hash(0), 0),
-        Lookup::DuplicateOf(reference),
         Lookup::Update(reference),
         Lookup::Message(reference),
         Lookup::Delivery(reference.slot),
@@ -95,7 +94,7 @@ fn reads_of_the_engine_wait_for_the_end_of_an_outage_or_a_shutdown() {
     ]);
     let (TestStore { mut writer, mut flusher, reader, .. }, messages) = create_store(&disk);
     let end_outage = || disk.fail_reads(None);
-    assert_eq!(read_during_outage(&disk, || writer.find_saved_key(key.key_hash, true), end_outage), Some(key));
+    assert_eq!(read_during_outage(&disk, || writer.find_saved_key(key.key_hash), end_outage), Some(key));
     let found = read_during_outage(&disk, || writer.find_by_key(MemberId(0), key.key_hash), end_outage);
     assert_eq!(found, Some(key.reference));
     assert_eq!(read_during_outage(&disk, || writer.read_blob(BLOB_KEY), end_outage).unwrap(), "blob");
@@ -105,8 +104,7 @@ fn reads_of_the_engine_wait_for_the_end_of_an_outage_or_a_shutdown() {
     }
     flusher.flush_batches().unwrap();
 
-    let found =
-        read_during_outage(&disk, || writer.find_saved_key(key.key_hash, true), || reader.cancel_read_retries());
+    let found = read_during_outage(&disk, || writer.find_saved_key(key.key_hash), || reader.cancel_read_retries());
     assert!(found.is_none() && flusher.flush_batches().is_err(), "no record may follow from the missing key");
 }
 
@@ -125,7 +123,7 @@ fn key_merge_is_repeated_after_read_errors() {
     assert!(disk.list_files().unwrap().keys().filter(|file| matches!(file, FileId::Keys(..))).count() < 5);
     let mut store = TestStore::open(&disk, 2);
     for key in messages.iter().map(create_key) {
-        assert_eq!(store.writer.find_saved_key(key.key_hash, true), Some(key));
+        assert_eq!(store.writer.find_saved_key(key.key_hash), Some(key));
     }
 }
 

@@ -57,10 +57,10 @@ fn keys_outlive_the_size_limit_and_expire_at_the_age_limit() {
     assert!(store.reader.get_statistics().entry_count > 10, "the keys must not displace every delivery");
 
     let mut store = open_store(&disk, 2);
-    assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash, false) == Some(key)));
-    assert_eq!(store.writer.find_saved_key(create_key_hash(40_000), false), None);
+    assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash) == Some(key)));
+    assert_eq!(store.writer.find_saved_key(create_key_hash(40_000)), None);
     store.advance_minutes(23 * 60).unwrap();
-    assert_eq!((store.writer.find_saved_key(keys[0].key_hash, true), count_key_files(&disk)), (None, 0));
+    assert_eq!((store.writer.find_saved_key(keys[0].key_hash), count_key_files(&disk)), (None, 0));
 }
 
 #[test]
@@ -74,17 +74,17 @@ fn raised_age_limit_revives_no_key_that_was_used_again() {
     store.commit_records(&[Record::SavedKey(create_key(2))]);
     prune_earlier_entries(&mut store, 1);
     store.advance_minutes(23 * 60).unwrap();
-    assert_eq!(store.writer.find_saved_key(first.key_hash, true), None, "precondition: the key expires");
+    assert_eq!(store.writer.find_saved_key(first.key_hash), None, "precondition: the key expires");
     store.commit_records(&[Record::SavedKey(second)]);
     let config = Config { max_bytes: MAX_BYTES, segment_size: 64 << 10, ..create_config(2) };
     let mut store = TestStore::try_open(disk.clone(), Config { max_age: Duration::from_hours(720), ..config }).unwrap();
-    assert_eq!(store.writer.find_saved_key(first.key_hash, true), Some(second));
+    assert_eq!(store.writer.find_saved_key(first.key_hash), Some(second));
     prune_earlier_entries(&mut store, 2);
     store.commit_records(&[Record::SavedKey(create_key(3))]);
     prune_earlier_entries(&mut store, 3);
     store.advance_minutes(5).unwrap();
     assert_eq!(count_key_files(&disk), 2, "precondition: the files are merged");
-    assert_eq!(store.writer.find_saved_key(first.key_hash, true), Some(second));
+    assert_eq!(store.writer.find_saved_key(first.key_hash), Some(second));
 }
 
 #[test]
@@ -96,14 +96,14 @@ fn power_loss_at_any_step_of_a_merge_loses_no_key() {
         let mut store = open_store(&disk, 2);
         disk.set_operation_limit(Some(operation_count));
         let result = store.advance_minutes(5);
-        println!("{:?}", disk.list_files());
         disk.lose_power(operation_count);
         disk.set_operation_limit(None);
         let mut store = open_store(&disk, 3);
-        assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash, true) == Some(key)));
+        assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash) == Some(key)));
         if result.is_ok() {
-            let first_file = original.list_files().unwrap().into_keys().find(|file| matches!(file, FileId::Keys(..)));
-            return assert!(!disk.list_files().unwrap().contains_key(&first_file.unwrap()), "precondition: a merge");
+            let (files, inputs) = (disk.list_files().unwrap(), original.list_files().unwrap());
+            let is_merged = |file: &FileId| matches!(file, FileId::Keys(..)) && !files.contains_key(file);
+            return assert!(inputs.keys().any(is_merged), "precondition: a merge");
         }
     }
 }
@@ -118,7 +118,7 @@ fn lost_sector_of_a_key_file_is_repaired() {
         disk.list_files().unwrap().into_iter().find(|(file, _)| matches!(file, FileId::Keys(..))).unwrap();
     for offset in (0..size).step_by(4096) {
         disk.write_chunks(file, offset, &[vec![0; 4096].into()]).unwrap();
-        assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash, false) == Some(key)));
+        assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash) == Some(key)));
         assert!(!verify(disk.clone()).unwrap().problems.is_empty());
         store.advance_minutes(2).unwrap();
         assert_eq!(verify(disk.clone()).unwrap().problems, []);
@@ -153,10 +153,10 @@ fn key_of_a_client_takes_precedence_over_fetched_ones() {
     });
     for (sender, (key, expected)) in (1..).zip(keys.into_iter().zip([0, 1, 2, 2, 4].map(|index| keys[index]))) {
         store.writer.append(Record::SavedKey(key));
-        assert_eq!(store.writer.find_saved_key(key.key_hash, false), Some(expected));
+        assert_eq!(store.writer.find_saved_key(key.key_hash), Some(expected));
         prune_earlier_entries(&mut store, sender);
         store.advance_minutes(2).unwrap();
-        assert_eq!(store.writer.find_saved_key(key.key_hash, false), Some(expected));
+        assert_eq!(store.writer.find_saved_key(key.key_hash), Some(expected));
     }
 }
 
@@ -179,7 +179,7 @@ fn count_recognized_minutes(store: &mut TestStore, end_minute: u32) -> u32 {
     for key in
         minutes.clone().flat_map(|minute| minute * KEYS_PER_MINUTE..(minute + 1) * KEYS_PER_MINUTE).map(create_key)
     {
-        assert_eq!(store.writer.find_saved_key(key.key_hash, true), Some(key), "horizon_micros {horizon_micros}");
+        assert_eq!(store.writer.find_saved_key(key.key_hash), Some(key), "horizon_micros {horizon_micros}");
     }
     minutes.count() as u32
 }
@@ -197,7 +197,7 @@ fn oldest_keys_expire_early_once_their_share_is_full() {
         assert!((18..35).contains(&count_recognized_minutes(&mut store, minute + 9)), "minute {minute}");
         assert!(count_key_files(&disk) <= 12, "{:?}", disk.list_files());
     }
-    assert_eq!(store.writer.find_saved_key(create_key(0).key_hash, true), None);
+    assert_eq!(store.writer.find_saved_key(create_key(0).key_hash), None);
     store.deliver_messages(&create_chain(0, 0..100, 10_000));
     assert_eq!(store.reader.get_statistics().entry_count, 100, "the keys must leave room for history");
 }

@@ -160,8 +160,7 @@ fn directory_of_format_3_opens_with_the_state_of_format_4() {
 
 #[test]
 fn directory_of_format_4_opens_with_the_state_of_format_5() {
-    let (disk, mut expected) = (load_fixture("format-4"), TestStore::open(&load_fixture("format-5"), 2));
-    expected.recovered.saved_tip = None;
+    let (disk, expected) = (load_fixture("format-4"), TestStore::open(&load_fixture("format-5"), 2));
     for nonce in [2, 3] {
         let store = TestStore::open(&disk, nonce);
         assert_eq!(format!("{:?}", store.recovered), format!("{:?}", expected.recovered));
@@ -181,7 +180,7 @@ fn check_pruned_fixture(store: &mut TestStore) -> Vec<nuhaven_proto::message::Me
         [filler[34].header().id(), alias.header().id()]
     );
     for (index, header) in (0..).zip(own[..60].iter().map(|message| message.header())) {
-        let key = store.writer.find_saved_key(header.key_hash(), true).unwrap();
+        let key = store.writer.find_saved_key(header.key_hash()).unwrap();
         let expected = (header.reference(), create_key_hash(1000 + index), index != 1, Some(index));
         assert_eq!((key.reference, key.content_key, key.is_from_client, key.timestamp_micros), expected);
     }
@@ -235,7 +234,7 @@ fn keys_of_format_5_merge_with_new_ones() {
     let disk = load_fixture("format-5-pruned");
     let mut store = TestStore::open(&disk, 2);
     let count_key_files = || disk.list_files().unwrap().keys().filter(|file| matches!(file, FileId::Keys(..))).count();
-    let key = store.writer.find_saved_key(create_key_hash(0), true).unwrap();
+    let key = store.writer.find_saved_key(create_key_hash(0)).unwrap();
     for number in 100..200 {
         store
             .writer

@@ -11,6 +11,8 @@ use crate::support::*;
 
 const MAX_BYTES: u64 = 4 << 20;
 const WORKING_BYTES: u64 = 16 << 20;
+/// The records of one undelivered message and its vote.
+const RECORDS_SIZE: u64 = 240;
 const PAYLOAD_SIZE: usize = 16_000;
 
 fn open_store(disk: &MemoryFileSystem, nonce: u64) -> TestStore {
@@ -102,7 +104,7 @@ fn undelivered_messages_displace_no_history_and_take_at_most_twice_their_size() 
         let mut store = open_store(&disk, 1);
         store.deliver_messages(&create_backlog(0, 2));
         let (history_bytes, backlog) = (get_history_bytes(&store), create_chain(1, 0..message_count, payload_size));
-        let open_bytes: u64 = backlog.iter().map(|message| message.bytes().len() as u64).sum();
+        let open_bytes: u64 = backlog.iter().map(|message| message.bytes().len() as u64 + RECORDS_SIZE).sum();
         for messages in backlog.chunks(100) {
             for message in messages {
                 store.writer.append(Record::Message(message));
@@ -113,8 +115,8 @@ fn undelivered_messages_displace_no_history_and_take_at_most_twice_their_size() 
         assert!(get_history_bytes(&store) > history_bytes * 3 / 4, "{} of {history_bytes}", get_history_bytes(&store));
         for messages in create_backlog(2, 6).chunks(10) {
             deliver_in_one_batch(&mut store, messages);
-            assert!(disk.get_used_bytes() <= MAX_BYTES + 2 * open_bytes, "{:?}", disk.list_files());
-            assert!(get_history_bytes(&store) > MAX_BYTES / 2, "{:?}", disk.list_files());
+            assert!(disk.get_used_bytes() <= MAX_BYTES + 2 * open_bytes, "{:?}", store.reader.get_statistics());
+            assert!(get_history_bytes(&store) > MAX_BYTES / 2, "{:?}", store.reader.get_statistics());
         }
         assert_eq!(open_store(&disk, 2).recovered.messages.len(), backlog.len());
     }
