@@ -2,7 +2,7 @@
 //!
 //! A key file is a sequence of blocks of one size, whose metadata lists entries in the order of their hashes. An entry
 //! is in its home block, which is proportional to its hash, or in the first later block with room. A lookup therefore
-//! reads about one block and needs nothing in memory. The last block is never full.
+//! reads about one block. The last block is never full.
 
 use std::ops::Range;
 
@@ -162,7 +162,10 @@ pub fn select_key(keys: impl Iterator<Item = SavedKey>) -> Option<SavedKey> {
 pub fn find_saved_key(shared: &Shared, key_hash: KeyHash) -> Result<Option<SavedKey>, StoreError> {
     let state = shared.state.read();
     let active = [false, true].map(|is_from_client| state.active_keys.get(&(key_hash, is_from_client)).copied());
-    let (files, min_micros, mut entries) = (state.log.key_files.clone(), state.get_min_key_micros(), Vec::new());
+    let (hash, min_micros, mut entries) = (compute_hash(shared.salt, key_hash), state.get_min_key_micros(), Vec::new());
+    let may_have_key =
+        |file: &&KeyFile| state.key_filters.get(&file.file()).is_none_or(|filter| filter.may_contain(hash));
+    let files = Vec::from_iter(state.log.key_files.iter().filter(may_have_key).cloned());
     drop(state);
     for file in files {
         match file.find_entries(shared, key_hash) {

@@ -47,6 +47,26 @@ pub enum OutboxRecord {
     Outdated(OutdatedUpdates),
 }
 
+/// Lets a test create the sender's state of formats 1 to 5.
+#[cfg(feature = "simulation")]
+#[derive(Clone, Copy)]
+pub enum LegacyRecord {
+    Incarnation(Seq),
+    Origin(MessageRef, nuhaven_proto::storage::Origin),
+    Outdated(OutdatedUpdates),
+}
+
+#[cfg(feature = "simulation")]
+impl From<LegacyRecord> for LogRecord {
+    fn from(record: LegacyRecord) -> Self {
+        match record {
+            LegacyRecord::Incarnation(seq) => Self::LegacyOutbox(OutboxRecord::Incarnation(seq)),
+            LegacyRecord::Outdated(updates) => Self::LegacyOutbox(OutboxRecord::Outdated(updates)),
+            LegacyRecord::Origin(reference, origin) => Self::Votes(reference, crate::record::get_origin_bit(origin)),
+        }
+    }
+}
+
 impl OutboxRecord {
     pub fn apply_to(self, log: &mut Checkpoint) {
         let outbox = &mut log.legacy_outbox;

@@ -53,6 +53,8 @@ pub use file_system::{FileId, FileSystem, disk::DiskFileSystem};
 pub use filter::Filter;
 pub use flusher::Flusher;
 pub use follower::Follower;
+#[cfg(feature = "simulation")]
+pub use legacy::LegacyRecord;
 pub use nonblocking::{run_without_files, try_read_from_memory};
 pub use reader::Reader;
 pub use verify::verify;

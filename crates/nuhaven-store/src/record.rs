@@ -11,7 +11,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message};
 use nuhaven_proto::recorded::FirstPrior;
-use nuhaven_proto::storage::{EntryKey, SavedKey};
+use nuhaven_proto::storage::{EntryKey, Origin, SavedKey};
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -26,11 +26,16 @@ use crate::version_map::StoredVersion;
 pub type StoredMessage = [Bytes; 2];
 
 pub const CHECKSUMS_SIZE: usize = 8;
-/// The origin of an open version is stored in three bits of its votes that name no vote.
-pub const RETIRED_ORIGIN_BIT: Votes = Votes(1 << 5);
-pub const PEER_ORIGIN_BIT: Votes = Votes(1 << 6);
-pub const CLIENT_ORIGIN_BIT: Votes = Votes(1 << 7);
-pub const ORIGIN_BITS: Votes = Votes(RETIRED_ORIGIN_BIT.0 | PEER_ORIGIN_BIT.0 | CLIENT_ORIGIN_BIT.0);
+/// Formats 1 to 5 store the origin of an open version in three bits of its votes that name no vote.
+pub const ORIGIN_BITS: Votes = Votes(0b111 << 5);
+
+pub fn get_origin_bit(origin: Origin) -> Votes {
+    Votes(match origin {
+        Origin::Retired => 1 << 5,
+        Origin::Peer => 1 << 6,
+        Origin::Client => 1 << 7,
+    })
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LogRecord {

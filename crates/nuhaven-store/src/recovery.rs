@@ -12,10 +12,7 @@ use crate::block::{Block, BlockFile, BlockReader, MAGIC};
 use crate::checkpoint::{read_checkpoint, write_checkpoint};
 use crate::file_system::sectors::Patch;
 use crate::index::{page::PAGE_SIZE, run::Run};
-use crate::record::{
-    CLIENT_ORIGIN_BIT, Location, ORIGIN_BITS, PEER_ORIGIN_BIT, PermanentRecord, RETIRED_ORIGIN_BIT, decode_records,
-    to_mirror_reference,
-};
+use crate::record::{Location, ORIGIN_BITS, PermanentRecord, decode_records, get_origin_bit, to_mirror_reference};
 use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::{Checkpoint, Epoch, Segment, State};
 use crate::tail::Increment;
@@ -209,13 +206,10 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result
         } else {
             recovered.unread_messages.extend(location.map(|_| reference));
         }
-        if bits.contains(RETIRED_ORIGIN_BIT) {
-            recovered.origins.insert(reference, Origin::Retired);
-        } else if bits.contains(CLIENT_ORIGIN_BIT) {
-            recovered.origins.insert(reference, Origin::Client);
-        } else if bits.contains(PEER_ORIGIN_BIT) {
-            recovered.origins.insert(reference, Origin::Peer);
-        }
+        let mut origins = [Origin::Retired, Origin::Client, Origin::Peer].into_iter();
+        recovered
+            .origins
+            .extend(origins.find(|origin| bits.contains(get_origin_bit(*origin))).map(|origin| (reference, origin)));
     }
     recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
     recovered.blob_keys.sort_unstable();

@@ -18,6 +18,7 @@ use crate::checkpoint::Snapshot;
 use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::recent::RecentIndexes;
 use crate::index::terms::{Term, list_header_terms};
+use crate::index::word_filter::WordFilter;
 use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, postings::Postings, run::Run, table};
 use crate::key_file::{KeyEntry, KeyFile};
 use crate::record::{CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, to_mirror_reference};
@@ -192,6 +193,8 @@ pub struct State {
     pub unarchived: Vec<PermanentRecord>,
     /// The saved keys of the active segment, by `key_hash` and `is_from_client`.
     pub active_keys: BTreeMap<(KeyHash, bool), KeyEntry>,
+    /// A key file without one must be read.
+    pub key_filters: BTreeMap<FileId, WordFilter>,
     /// The wall clock at the last advance of the log's clock in this process.
     pub unix_micros: Option<u64>,
     /// See [`crate::Config::max_age`].

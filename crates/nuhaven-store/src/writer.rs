@@ -89,6 +89,11 @@ impl Writer {
         }
     }
 
+    #[cfg(feature = "simulation")]
+    pub fn append_legacy_record(&mut self, record: crate::LegacyRecord) {
+        self.operations.push_back(Operation::Record(record.into()));
+    }
+
     fn evict_durable_batches(&mut self) {
         fn evict_values<K: Eq + std::hash::Hash, V>(map: &mut HashMap<K, (u64, V)>, durable_batch: u64) {
             map.retain(|_, (batch, _)| *batch > durable_batch);

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use nuhaven_proto::storage::{DeliveryNotes, Found, Lookup, Record, Storage};
+use nuhaven_proto::storage::{DeliveryNotes, Found, Lookup, Record, SavedKey, Storage};
 use nuhaven_proto::types::{KeyHash, MessageRef, Now, Votes};
 use nuhaven_store::*;
 use rand::{SeedableRng, seq::IndexedRandom};
@@ -52,6 +52,9 @@ struct Arguments {
     /// Skip the reads that follow the restarts.
     #[arg(long)]
     skip_reads: bool,
+    /// Looks up and saves the idempotency key of each message, as its sender does.
+    #[arg(long)]
+    save_keys: bool,
     /// A limit that makes the log prune needs --skip-reads.
     #[arg(long, default_value_t = 20 << 10)]
     max_size_mib: u64,
@@ -124,8 +127,8 @@ fn main() -> Result<()> {
             writer.get_delivered_id(reference.slot) == Some(reference.id)
         })?;
     }
-    measure_lookups("find_by_key, miss", &random, |writer, reference| {
-        writer.find_by_key(reference.slot.sender, KeyHash(std::array::from_fn(|index| reference.id.0[index]))).is_none()
+    measure_lookups("find_saved_key, miss", &random, |writer, reference| {
+        writer.find_saved_key(KeyHash(std::array::from_fn(|index| reference.id.0[index]))).is_none()
     })?;
     for (name, sample) in [
         ("read_message, random, warm", &random[..]),
@@ -196,10 +199,12 @@ fn measure_appends(arguments: &Arguments, mut writer: Writer, flusher: Flusher) 
             decided.iter().for_each(|header| writer.append(Record::Votes(header.reference(), votes)));
         }
         for header in &decided {
-            let original = writer.try_look_up(Lookup::Key(header.slot().sender, header.key_hash(), 0));
-            ensure!(!matches!(original, Ok(Found::Reference(_))), "a new key was found");
             for link in header.links() {
-                ensure!(writer.try_look_up(Lookup::Id(link.slot)) != Ok(Found::Nothing), "a link was not found");
+                ensure!(writer.try_look_up(Lookup::Update(link)) != Ok(Found::Nothing), "a link was not found");
+            }
+            if arguments.save_keys {
+                ensure!(writer.find_saved_key(header.key_hash()).is_none(), "a new key was found");
+                writer.append(Record::SavedKey(SavedKey::from_reference(header.key_hash(), header.reference())));
             }
             writer.append(Record::Delivery(header, &DeliveryNotes::default()));
         }

@@ -106,7 +106,9 @@ impl Flusher {
         let state = self.shared.state.read();
         let filter = &state.recent_indexes.key_filter;
         let lacking = state.indexed_segments().take_while(|segment| segment.first_position < filter.first_position);
-        let Some(&segment) = lacking.last().filter(|_| filter.first_position > filter.get_min_position()) else {
+        let Some(&segment) = lacking.last().filter(|_| {
+            filter.first_position > filter.get_min_position() && state.positions().start < state.log.format_1_end
+        }) else {
             return;
         };
         drop(state);

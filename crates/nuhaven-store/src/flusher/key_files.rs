@@ -160,6 +160,7 @@ impl Flusher {
     ) -> Result<(), StoreError> {
         let records = [LogRecord::KeyHorizon(horizon_micros), LogRecord::KeyFiles(removed.clone(), added)];
         self.sync_operations(records.map(Operation::Record))?;
+        self.select_filter_build();
         Ok(removed.iter().try_for_each(|file| remove_block_file(&*self.shared.file_system, file.file()))?)
     }
 }

@@ -5,6 +5,7 @@ mod blob_copies;
 mod clock;
 mod indexing;
 mod key_files;
+mod key_filters;
 mod relocation;
 mod retention;
 mod scrub;
@@ -41,6 +42,7 @@ enum Step {
     IndexRebuild(FileId),
     PostingsBuild,
     KeyMerge,
+    FilterBuild,
     Pruning,
     Repair(MessageRef),
     MetadataRepair(FileId, u64),
@@ -81,6 +83,7 @@ pub struct Flusher {
     unwritten_epoch_tag: Option<u64>,
     merge: Option<Box<Merge>>,
     key_merge: Option<key_files::KeyMerge>,
+    filter_build: Option<key_filters::FilterBuild>,
     /// The end position of the log at the last merge step.
     merge_step_position: u64,
     scrub: scrub::Scrub,
@@ -121,6 +124,7 @@ impl Flusher {
             config,
             merge: None,
             key_merge: None,
+            filter_build: None,
             merge_step_position: 0,
             scrub: scrub::Scrub::default(),
             blob_queue: blob_copies::BlobQueue::default(),
@@ -164,7 +168,10 @@ impl Flusher {
         let shared = self.shared.clone();
         let is_working = shared.failure.get().is_none();
         let has_batch = |last_batch| is_working && last_batch > shared.durable_batch.load(Ordering::Relaxed);
-        let has_steps = self.snapshot_writer.is_some() || self.postings_build.is_some() || self.relocation.is_some();
+        let has_steps = self.snapshot_writer.is_some()
+            || self.postings_build.is_some()
+            || self.relocation.is_some()
+            || self.filter_build.is_some();
         let mut queue = shared.queue.lock();
         if !(is_working && has_steps) {
             shared.queue_changed.wait_while_for(
@@ -225,6 +232,7 @@ impl Flusher {
             flusher.advance_snapshot()?;
             flusher.try_run_step(Step::PostingsBuild, Self::advance_postings_build)?;
             flusher.try_run_step(Step::KeyMerge, Self::advance_key_merge)?;
+            flusher.try_run_step(Step::FilterBuild, Self::advance_filter_build)?;
             if flusher.relocation.is_some() {
                 flusher.delete_pruned_files()?;
             }
@@ -242,6 +250,7 @@ impl Flusher {
             if std::mem::take(&mut flusher.postponed_steps).contains(&Step::PostingsBuild) {
                 flusher.select_postings_build();
             }
+            flusher.select_filter_build();
             flusher.release_memory(now.monotonic);
             if now.monotonic >= flusher.last_retry + RETRY_INTERVAL {
                 (flusher.last_retry, flusher.min_deletion_offset, flusher.has_failed_allocation) =

@@ -11,7 +11,7 @@ pub mod recent;
 pub mod run;
 pub mod table;
 pub mod terms;
-mod word_filter;
+pub mod word_filter;
 
 use std::ops::Range;
 
@@ -34,6 +34,7 @@ pub const INDEX_BYTES_PER_ENTRY: u64 = 224;
 const INDEX_MASK: u64 = 0xffff;
 /// The number of entries by which a [`MemoryIndex`] grows at most.
 const MAX_CAPACITY_STEP: usize = 4096;
+const KEY_FILTER_WORD_COUNT: usize = 4096;
 /// The slots of this many items stay in the first-level cache.
 const MAX_PENDING_ITEM_COUNT: usize = 96;
 
@@ -139,7 +140,7 @@ pub struct MemoryIndex {
     entries: Vec<CompactEntry>,
     items: ItemTable,
     /// The idempotency keys in 32 KiB. Almost every lookup of one is for a new key.
-    key_filter: WordFilter<12>,
+    key_filter: WordFilter,
     /// The items whose slots in `items` are being prefetched.
     pending_items: Vec<u64>,
 }
@@ -174,7 +175,7 @@ impl MemoryIndex {
             let hash = key.compute_hash(self.salt);
             self.items.prefetch_slot(hash);
             if !key.is_unique() {
-                self.key_filter.insert(hash);
+                self.key_filter.insert(hash, KEY_FILTER_WORD_COUNT);
             }
             self.pending_items.push(hash | self.entries.len() as u64);
         }

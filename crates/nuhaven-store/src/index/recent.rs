@@ -14,7 +14,7 @@ const ENTRIES_PER_LOOKUP: u64 = 256;
 const MAX_COUNTED_SEGMENT_COUNT: usize = 16;
 const POSITIONS_PER_FILTER: u64 = 1 << 20;
 /// 2 MiB, for about 0.5% of false positives in a full filter.
-const FILTER_INDEX_BITS: u32 = 18;
+const FILTER_WORD_COUNT: usize = 1 << 18;
 /// The filters cover about as many messages of the usual size as the default `max_bytes` holds.
 const MAX_FILTER_COUNT: u64 = 4;
 
@@ -74,7 +74,7 @@ impl LoadedIndexes {
 pub struct KeyFilter {
     pub first_position: u64,
     /// By position divided by [`POSITIONS_PER_FILTER`].
-    filters: BTreeMap<u64, WordFilter<FILTER_INDEX_BITS>>,
+    filters: BTreeMap<u64, WordFilter>,
 }
 
 impl KeyFilter {
@@ -88,7 +88,10 @@ impl KeyFilter {
     pub fn insert_entries(&mut self, salt: u64, first_position: u64, entries: impl IntoIterator<Item = StoredEntry>) {
         for (position, entry) in (first_position..).zip(entries) {
             for key in entry.as_delivery().into_iter().flat_map(Key::list_keys).filter(|key| !key.is_unique()) {
-                self.filters.entry(position / POSITIONS_PER_FILTER).or_default().insert(key.compute_hash(salt));
+                self.filters
+                    .entry(position / POSITIONS_PER_FILTER)
+                    .or_default()
+                    .insert(key.compute_hash(salt), FILTER_WORD_COUNT);
             }
         }
         let min_position = self.get_min_position();

@@ -250,3 +250,20 @@ fn wrong_wall_clock_leaves_no_trace_in_the_horizon() {
         assert!((18..35).contains(&count_recognized_minutes(&mut store, 60)));
     }
 }
+
+#[test]
+fn new_key_reads_almost_no_file_once_maintenance_has_built_the_filters() {
+    let disk = MemoryFileSystem::default().with_read_time(Duration::from_secs(1));
+    save_keys(&mut open_store(&disk, 1), &disk, 0..25);
+    let mut store = open_store(&disk, 2);
+    let count_reads = |store: &mut TestStore| {
+        let start_time = disk.read_clock();
+        assert!((10_000..11_000).all(|number| store.writer.find_saved_key(create_key_hash(number)).is_none()));
+        (disk.read_clock() - start_time).as_secs()
+    };
+    let unfiltered_count = count_reads(&mut store);
+    store.advance_minutes(20).unwrap();
+    let read_count = count_reads(&mut store);
+    assert!(unfiltered_count > 3000 && read_count < unfiltered_count / 25, "{read_count} of {unfiltered_count} reads");
+    assert_eq!(count_recognized_minutes(&mut store, 25), 25);
+}
