@@ -196,10 +196,6 @@ impl Storage for ObservedStorage {
         self.writer.get_key_horizon_micros()
     }
 
-    fn may_become_readable(&mut self, reference: MessageRef) -> bool {
-        self.writer.may_become_readable(reference)
-    }
-
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {
         self.writer.get_delivered_id(slot)
     }
@@ -220,40 +216,16 @@ impl Storage for ObservedStorage {
         self.writer.find_by_key(sender, key_hash)
     }
 
-    fn find_duplicate_of(&mut self, reference: MessageRef) -> Option<MessageId> {
-        self.writer.find_duplicate_of(reference)
-    }
-
-    fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<nuhaven_proto::storage::SavedKey> {
-        self.writer.find_saved_key(key_hash, may_be_retained)
+    fn find_saved_key(&mut self, key_hash: KeyHash) -> Option<nuhaven_proto::storage::SavedKey> {
+        self.writer.find_saved_key(key_hash)
     }
 
     fn get_max_age_micros(&mut self) -> u64 {
         self.writer.get_max_age_micros()
     }
 
-    fn count_free_keys(&mut self) -> u64 {
-        self.writer.count_free_keys()
-    }
-
-    fn list_pruned_uses(&mut self, slot: Slot, key_hash: KeyHash, timestamp_micros: u64) -> Vec<(MessageRef, KeyHash)> {
-        self.writer.list_pruned_uses(slot, key_hash, timestamp_micros)
-    }
-
-    fn find_unreadable_original(&mut self, header: &Header) -> Option<MessageRef> {
-        self.writer.find_unreadable_original(header)
-    }
-
-    fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
-        self.writer.find_pruned_copy(slot, end)
-    }
-
     fn predates_saved_keys(&mut self, slot: Slot) -> bool {
         self.writer.predates_saved_keys(slot)
-    }
-
-    fn get_pruned_tip(&mut self, sender: MemberId) -> Option<nuhaven_proto::message::UpdateDigest> {
-        self.writer.get_pruned_tip(sender)
     }
 
     fn has_waiting_reader(&mut self, reference: MessageRef) -> bool {

@@ -148,7 +148,12 @@ fn own_message_restored_from_peers_is_not_reported_as_pending() {
         let content = Content { key_hash: KeyHash::from_key(b"key"), ..Content::default() };
         let timestamp_micros = jiff::Timestamp::now().as_microsecond() as u64;
         let message = Draft { federation, slot, timestamp_micros, content, ..Draft::default() }.sign(&key).unwrap();
-        append_records(node, [Record::Origin(message.header().reference(), origin), Record::Message(&message)]);
+        let (mut writer, mut flusher, ..) =
+            nuhaven_store::open(node.file_system.clone(), nuhaven_store::Config::new(0)).unwrap();
+        writer.append_legacy_record(nuhaven_store::LegacyRecord::Origin(message.header().reference(), origin));
+        writer.append(Record::Message(&message));
+        writer.start_sync();
+        flusher.flush_batches().unwrap();
         node.start();
         let path = format!("/v1/messages/{}", message.header().id());
         node.get(&path).expect_problem(503, "recovering");

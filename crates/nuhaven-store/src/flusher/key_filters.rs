@@ -43,11 +43,19 @@ impl Flusher {
         let Some(mut build) = self.filter_build.take() else { return Ok(()) };
         let end_block = build.file.block_count().min(build.next_block + STEP_BLOCK_COUNT);
         for number in std::mem::replace(&mut build.next_block, end_block)..end_block {
-            for entry in build.file.read_block(&self.shared, number)? {
+            let entries = match build.file.read_block(&self.shared, number) {
+                // Only a lookup that needs the damaged block fails.
+                Err(StoreError::Corrupt { .. }) => {
+                    (build.filter, build.next_block) = (WordFilter::create_saturated(), u64::MAX);
+                    break;
+                }
+                result => result?,
+            };
+            for entry in entries {
                 build.filter.insert(entry.compute_sort_key(self.shared.salt).0, count_words(&build.file) as usize);
             }
         }
-        if end_block < build.file.block_count() {
+        if build.next_block < build.file.block_count() {
             self.filter_build = Some(build);
         } else {
             self.shared.state.write().key_filters.insert(build.file.file(), build.filter);

@@ -7,6 +7,11 @@ const BITS_PER_KEY: u32 = 4;
 pub struct WordFilter(Vec<u64>);
 
 impl WordFilter {
+    /// Returns a filter that may contain every hash.
+    pub fn create_saturated() -> Self {
+        Self(vec![u64::MAX])
+    }
+
     pub fn clear(&mut self) {
         self.0.clear();
     }
