@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::Header;
 use nuhaven_proto::recorded::RecordedUpdates;
@@ -10,7 +11,7 @@ use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmi
 use nuhaven_proto::wire::{self, Frame, PendingSenders, StreamPosition, TagKey, TagSize};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::network::Packet;
+use super::network::{Packet, decode_own_header};
 use super::time::Nanos;
 use crate::checker::{Promise, Violations};
 
@@ -22,6 +23,8 @@ struct LogContent {
     delivered_ids: FxHashMap<Slot, MessageId>,
     headers: FxHashMap<MessageRef, Header>,
     votes: BTreeMap<MessageRef, Votes>,
+    /// Every value that an entry has had. The outbox keeps its signed headers in them.
+    entry_values: Vec<Bytes>,
     /// Versions whose echo vote the log may omit.
     discarded: Vec<MessageRef>,
     /// By chain, the arguments with which [`Monitor::check_branch`] has succeeded since the chain's frontier last moved.
@@ -33,6 +36,7 @@ enum Change {
     Votes(MessageRef, Votes),
     Frontier(Slot, Option<MessageId>),
     Discard(MessageRef),
+    Entry(Bytes),
 }
 
 impl LogContent {
@@ -40,6 +44,7 @@ impl LogContent {
         match change {
             Change::Message(header) => drop(self.headers.insert(header.reference(), header.clone())),
             Change::Votes(reference, votes) => *self.votes.entry(*reference).or_default() |= *votes,
+            Change::Entry(value) => self.entry_values.push(value.clone()),
             Change::Discard(reference) => self.discarded.push(*reference),
             Change::Frontier(slot, id) => {
                 self.frontier.advance(*slot, None, None);
@@ -121,8 +126,8 @@ pub struct Monitor {
     committed_batch: u64,
     /// Changes with their batch numbers, in append order.
     unsynced: Vec<(u64, Change)>,
-    /// The own messages of earlier processes. The outbox or a peer may have kept them.
-    former_messages: FxHashSet<MessageRef>,
+    /// The own originals that any process has sent. A peer may return one after a disk loss.
+    sent_originals: FxHashSet<MessageRef>,
     /// Of the appended records.
     recorded: RecordedUpdates,
     /// The durable votes of earlier processes. A log need not keep them once their slot is delivered.
@@ -144,14 +149,8 @@ impl Monitor {
     }
 
     /// Returns the monitor for a copy of this node's data directory.
-    pub fn create_clone(&mut self) -> Self {
-        self.record_former_messages();
-        Self { former_messages: self.former_messages.clone(), ..Self::new(self.member) }
-    }
-
-    fn record_former_messages(&mut self) {
-        self.former_messages
-            .extend(self.appended.headers.keys().filter(|reference| reference.slot.sender == self.member));
+    pub fn create_clone(&self) -> Self {
+        Self { sent_originals: self.sent_originals.clone(), ..Self::new(self.member) }
     }
 
     /// Records that the disk was wiped or rolled back.
@@ -170,15 +169,14 @@ impl Monitor {
     /// Checks that `recovered` holds every vote and delivery that the previous process was allowed to send.
     pub fn handle_start(&mut self, recovered: &Recovered) {
         self.record_former_votes();
-        self.record_former_messages();
         let previous = std::mem::take(self);
-        let Self { violations, checked_vote_count, member, former_votes, former_messages, grounds, .. } = previous;
+        let Self { violations, checked_vote_count, member, former_votes, sent_originals, grounds, .. } = previous;
         *self = Self {
             violations,
             checked_vote_count,
             member,
             former_votes,
-            former_messages,
+            sent_originals,
             grounds,
             recorded: recovered.recorded.clone(),
             ..Self::default()
@@ -186,6 +184,7 @@ impl Monitor {
         recovered.frontier.chains().for_each(|chain| self.add_change(Change::Frontier(chain.last, chain.last_id)));
         recovered.messages.iter().for_each(|header| self.add_change(Change::Message(header.clone())));
         recovered.votes.iter().for_each(|(reference, votes)| self.add_change(Change::Votes(*reference, *votes)));
+        recovered.entries.values().for_each(|value| self.add_change(Change::Entry(value.clone())));
         // The monitor remembers a discarded echo, so that an echo of another version is still a violation.
         for &reference in &previous.appended.discarded {
             if previous.durable.has_votes(reference, Votes::ECHO) {
@@ -226,6 +225,7 @@ impl Monitor {
                 self.record_commit(header.reference());
                 Change::Frontier(header.slot(), Some(header.id()))
             }
+            Record::Entry(_, Some(value)) => Change::Entry(Bytes::copy_from_slice(value)),
             Record::Discard(reference) => Change::Discard(reference),
             Record::Gap(gap) => {
                 self.recorded.record_gap(gap);
@@ -272,12 +272,17 @@ impl Monitor {
                 None => self.add_violation(Promise::Liveness, format_args!("sent a malformed control packet")),
             },
             Class::Inject | Class::Push | Class::Pull => {
-                let Ok(header) = Header::decode(transmit.bytes.clone()) else { return };
-                let reference = header.reference();
-                let is_durable = self.durable.headers.contains_key(&reference)
-                    || self.durable.frontier.contains(reference.slot)
-                    || self.former_messages.contains(&reference);
-                if transmit.class == Class::Inject && reference.slot.sender == self.member && !is_durable {
+                // A carrier need not be durable, because no later process signs in its term.
+                let Some(header) = decode_own_header(self.member, transmit).filter(|header| !header.is_carrier())
+                else {
+                    return;
+                };
+                let (reference, log) = (header.reference(), &self.durable);
+                let has_signature = |value: &Bytes| memchr::memmem::find(value, &header.signature()).is_some();
+                if self.sent_originals.insert(reference)
+                    && !log.headers.contains_key(&reference)
+                    && !log.entry_values.iter().rev().any(has_signature)
+                {
                     self.add_violation(
                         Promise::Durability,
                         format_args!("sent its own {reference:?} before its fsync"),

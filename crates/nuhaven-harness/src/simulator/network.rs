@@ -1,7 +1,8 @@
 //! The paths between nodes: delay, loss and partitions.
 
 use bytes::Bytes;
-use nuhaven_proto::types::{Class, MemberId};
+use nuhaven_proto::message::Header;
+use nuhaven_proto::types::{Class, MemberId, Transmit};
 use parking_lot::Mutex;
 
 use super::socket::DatagramGroup;
@@ -25,6 +26,15 @@ pub struct Packet {
     pub receiver: MemberId,
     pub class: Class,
     pub bytes: Bytes,
+}
+
+/// Returns the header in `transmit` if `sender` pushes a message of its own.
+pub fn decode_own_header(sender: MemberId, transmit: &Transmit) -> Option<Header> {
+    const SENDER_RANGE: std::ops::Range<usize> = 81..83;
+    // Decoding hashes the header, which is too slow for every relayed message.
+    let is_own = transmit.bytes.get(SENDER_RANGE) == Some(&sender.0.to_le_bytes());
+    (is_own && matches!(transmit.class, Class::Inject | Class::Push))
+        .then(|| Header::decode(transmit.bytes.clone()).ok())?
 }
 
 /// Arrival time, sender and the sender's group number: a total order that is independent of thread timing.

@@ -7,12 +7,13 @@ use std::time::Duration;
 use nuhaven_oracle::{Id, Log, NEVER, NodeHistory, SignedMessage};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::storage::Gap;
-use nuhaven_proto::types::{Class, MessageId, Transmit};
+use nuhaven_proto::types::{MemberId, MessageId, Transmit};
 use nuhaven_store::{Cursor, Delivery, EntryBody, Follower, ReadError, ReadOptions, Reader};
 pub use publisher::{Call, Publisher};
 use rustc_hash::FxHashSet;
 
 use super::environment::Environment;
+use super::network::decode_own_header;
 use crate::checker::{Promise, Violations};
 use crate::history::{convert_header, convert_notes, record_gap};
 
@@ -70,13 +71,12 @@ impl Client {
 
     /// Records each own message the first time that the node sends it.
     pub fn observe_transmit(&mut self, at: Duration, transmit: &Transmit) {
-        if transmit.class == Class::Inject
-            && let Ok(header) = Header::decode(transmit.bytes.clone())
-            && header.slot().sender.index() == self.history.node
+        if let Some(header) = decode_own_header(MemberId(self.history.node as u16), transmit)
             && self.signed_ids.insert(header.id())
         {
             let (seq, id) = (nuhaven_oracle::Seq(header.slot().seq.0), Id(header.id().0));
             let update = convert_header(&header).update.filter(|_| !header.is_carrier());
+            tracing::debug!(slot = ?header.slot(), origin = ?header.origin(), is_renumbered = header.is_renumbered(), "first send");
             self.history.signed_messages.push(SignedMessage { at, seq, id, update });
         }
     }
@@ -113,7 +113,10 @@ impl Client {
                 cursor = entry.cursor;
                 match entry.body {
                     EntryBody::Delivery(delivery) => self.record_delivery(at, environment, delivery, violations),
-                    EntryBody::Gap(gap) => record_gap(&mut self.history.log, at, &gap),
+                    EntryBody::Gap(gap) => {
+                        tracing::debug!(?gap);
+                        record_gap(&mut self.history.log, at, &gap);
+                    }
                 }
             }
             self.cursor = Some(cursor);
@@ -165,6 +168,7 @@ impl Client {
             let (node, id) = (self.history.node, original.id());
             violations.add(Promise::Authenticity, format_args!("node {node} served {id} with another payload"));
         }
+        tracing::trace!(slot = ?header.slot(), origin = ?header.origin(), "record");
         let index = intern_original(environment, &original);
         self.history.log.record_delivery(at, index, convert_notes(&header, &notes));
         self.publisher.handle_delivery(environment, &original, index);

@@ -44,7 +44,8 @@ enum State {
 
 /// What a retry repeats.
 struct FirstAttempt {
-    unix_micros: u64,
+    /// `None` if the next request counts as the first.
+    unix_micros: Option<u64>,
     link_ids: Vec<MessageId>,
 }
 
@@ -160,14 +161,16 @@ impl Publisher {
         }
         self.retry_at = None;
         for index in std::mem::take(&mut self.unsent) {
-            let first_attempt_micros = self.first_attempts.get(&index).map(|attempt| attempt.unix_micros);
-            if first_attempt_micros.is_none() {
+            if !self.first_attempts.contains_key(&index) {
                 let Some(link_ids) = self.find_link_ids(environment, index) else {
                     self.unsent.insert(index);
                     continue;
                 };
-                self.first_attempts.insert(index, FirstAttempt { unix_micros: call.now.unix_micros, link_ids });
+                self.first_attempts.insert(index, FirstAttempt { unix_micros: None, link_ids });
             }
+            let attempt = self.first_attempts.get_mut(&index).expect("it was just inserted");
+            let first_attempt_micros = attempt.unix_micros;
+            attempt.unix_micros.get_or_insert(call.now.unix_micros);
             let content_type = format_content_type(index);
             let request = PublishRequest {
                 key_hash: KeyHash::from_key(content_type.as_bytes()),
@@ -249,11 +252,14 @@ impl Publisher {
                 self.repeat_lookup(call, index);
                 (Response::Lost, accepted)
             }
-            // The documentation tells a client to publish such an update again.
-            UpdateState::Failed(FailureCause::Overtaken) => {
+            // A request without `first_attempt` replaces a failed update. It is a new update if the key has expired.
+            UpdateState::Failed(FailureCause::Overtaken) if !call.environment.is_pruning() => {
+                self.first_attempts.entry(index).and_modify(|attempt| attempt.unix_micros = None);
                 (Response::Failed(Failure::OutcomeUnknown), Some(State::Unsent))
             }
-            UpdateState::Failed(FailureCause::UnknownOutcome) => (Response::Failed(Failure::OutcomeUnknown), None),
+            UpdateState::Failed(FailureCause::Overtaken | FailureCause::UnknownOutcome) => {
+                (Response::Failed(Failure::OutcomeUnknown), None)
+            }
             UpdateState::Failed(FailureCause::LostLink(_) | FailureCause::UnknownLink(_)) => {
                 (Response::Failed(Failure::UnknownLink), None)
             }
