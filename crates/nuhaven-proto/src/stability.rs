@@ -124,15 +124,11 @@ impl Stability {
     }
 
     /// Returns the slots to ask each member for.
-    ///
-    /// `list_recent` returns the last recorded update of each sender. A query has room for some of them, and their reports
-    /// save the queries of most later replies.
     pub fn poll_queries(
         &mut self,
         now: Duration,
         samples: &Samples,
         round_trip_time: Duration,
-        list_recent: impl FnOnce() -> Vec<Slot>,
     ) -> Vec<(MemberId, Vec<Slot>)> {
         if self.due_at.is_none_or(|due_at| now < due_at) {
             return Vec::new();
@@ -155,8 +151,6 @@ impl Stability {
             next_due_at = Some(next_due_at.map_or(inquiry.due_at, |due_at| due_at.min(inquiry.due_at)));
         }
         self.due_at = next_due_at;
-        let has_new_link = due.iter().any(|(chain, ends)| ends[1] > 0 && self.inquiries[chain].attempt_count == 1);
-        let extra_slots = if has_new_link { self.select_extra_slots(now, list_recent(), &due) } else { Vec::new() };
         let list_slots = |voter: &Voter| {
             let is_missing = |&&(chain, ends): &&(Slot, Ends)| {
                 let inquiry = &self.inquiries[&chain];
@@ -164,25 +158,12 @@ impl Stability {
                 (voter.is_in_committee || inquiry.attempt_count > COMMITTEE_ATTEMPT_COUNT)
                     && (report[0] < ends[0] || report[1] < ends[1])
             };
-            let mut slots = Vec::from_iter(
+            let slots = Vec::from_iter(
                 due.iter().filter(is_missing).map(|(chain, ends)| chain.with_index(ends[0].max(ends[1]) - 1)),
             );
-            slots.extend(extra_slots.iter().filter(|_| voter.is_in_committee));
             (!slots.is_empty()).then_some((voter.member, slots))
         };
         samples.voters().iter().filter_map(list_slots).collect()
-    }
-
-    /// Selects the chains with the most updates that are not known to be stable.
-    fn select_extra_slots(&mut self, now: Duration, mut slots: Vec<Slot>, due: &[(Slot, Ends)]) -> Vec<Slot> {
-        slots.retain(|&slot| {
-            !self.is_stable(Subject::Update, slot)
-                && due.binary_search_by_key(&slot.chain(), |&(chain, _)| chain).is_err()
-        });
-        slots.sort_by_cached_key(|&slot| std::cmp::Reverse(slot.end() - self.get_end(Subject::Update, slot)));
-        slots.truncate(MAX_STABILITY_SLOTS - due.len());
-        slots.iter().for_each(|slot| self.inquiries.entry(slot.chain()).or_default().requested_at = now);
-        slots
     }
 
     pub fn remove_expired(&mut self, now: Duration) {
@@ -225,17 +206,14 @@ mod tests {
     }
 
     #[test]
-    fn query_covers_recent_updates_and_is_repeated_to_the_members_that_lack_the_link() {
+    fn query_is_repeated_to_the_members_that_lack_the_link() {
         let (mut stability, samples) = (Stability::default(), create_samples());
-        let (link, recent) = (create_slot(1, 1, 4), create_slot(2, 1, 7));
-        let poll =
-            |stability: &mut Stability, now| stability.poll_queries(now, &samples, Duration::ZERO, || vec![recent]);
+        let link = create_slot(1, 1, 4);
+        let poll = |stability: &mut Stability, now| stability.poll_queries(now, &samples, Duration::ZERO);
         stability.request(Duration::ZERO, Subject::Update, link);
         let queries = poll(&mut stability, Duration::ZERO);
-        assert!(queries.len() == 10 && queries.iter().all(|(_, slots)| *slots == [link, recent]));
+        assert!(queries.len() == 10 && queries.iter().all(|(_, slots)| *slots == [link]));
         report_ends(&mut stability, &samples, 0..6, link, [5, 5]);
-        report_ends(&mut stability, &samples, 0..7, recent, [8, 8]);
-        assert!(stability.request(Duration::ZERO, Subject::Update, recent));
         assert!(poll(&mut stability, FIRST_RETRY_DELAY / 2).is_empty());
         let retries = poll(&mut stability, FIRST_RETRY_DELAY);
         assert!(retries.len() == 4 && retries.iter().all(|(member, slots)| member.0 >= 6 && *slots == [link]));

@@ -43,11 +43,7 @@ impl Engine {
             self.run_publisher(|publisher, context| publisher.sign_queue(context));
         }
         let (now, round_trip_time) = (self.now.monotonic, self.liveness.median_round_trip_time());
-        let (recorded, roster) = (self.broadcast.recorded(), self.broadcast.roster());
-        let list_recent =
-            || roster.active_ids().filter_map(|sender| Some(recorded.get_chains(sender).last()?.last)).collect();
-        for (member, slots) in self.stability.poll_queries(now, self.broadcast.samples(), round_trip_time, list_recent)
-        {
+        for (member, slots) in self.stability.poll_queries(now, self.broadcast.samples(), round_trip_time) {
             if member == self.member_id {
                 self.handle_stability_reports(member, &self.list_chain_reports(&slots));
             } else if self.liveness.is_responsive(now, member) {

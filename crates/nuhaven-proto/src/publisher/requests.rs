@@ -81,8 +81,10 @@ impl Publisher {
             return Err(PublishError::Overloaded);
         }
         let key_hash = request.key_hash;
-        for link in request.links.iter().filter_map(|link| link.update).filter(|&link| self.needs_stability(link)) {
-            context.stability.request(context.now.monotonic, Subject::Update, link.slot);
+        for link in request.links.iter().filter_map(|link| link.update) {
+            if self.needs_stability(context, link) {
+                context.stability.request(context.now.monotonic, Subject::Update, link.slot);
+            }
         }
         let is_next = self.outbox.iter_queued().next().is_none() && self.can_sign(context);
         let links = is_next.then(|| self.poll_links(context, &request, None).ok()).flatten().flatten();

@@ -86,9 +86,14 @@ impl Publisher {
         }
     }
 
-    /// A signed update cannot be skipped, so what it cites must be able to spread without this node's help.
-    pub(super) fn needs_stability(&self, link: MessageRef) -> bool {
-        link.slot.sender != self.member_id || Some(link.slot.seq) <= self.state.abandoned_through
+    /// A signed update cannot be skipped, so what it cites must be able to spread without its sender. An update of the
+    /// current roster version can, because a quorum of that version was ready for it.
+    pub(super) fn needs_stability(&self, context: &Context<'_>, link: MessageRef) -> bool {
+        if link.slot.sender == self.member_id {
+            Some(link.slot.seq) <= self.state.abandoned_through
+        } else {
+            link.slot.seq.roster_version() < context.rosters.current_version()
+        }
     }
 
     /// Returns the links of `request` once all are stable. `accepted_at` is on the voting clock.
@@ -102,8 +107,10 @@ impl Publisher {
             return Ok(None);
         };
         let (is_overdue, mut are_stable) = (accepted_at.is_some_and(|at| self.voting_time >= at + STALL_TIMEOUT), true);
-        for link in links.iter().filter(|&&link| self.needs_stability(link)) {
-            if !context.stability.request(context.now.monotonic, Subject::Update, link.slot) {
+        for &link in &links {
+            if self.needs_stability(context, link)
+                && !context.stability.request(context.now.monotonic, Subject::Update, link.slot)
+            {
                 if is_overdue && context.stability.is_refuted(context.samples, Subject::Update, link.slot) {
                     return Err(FailureCause::LostLink(link.id));
                 }
