@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuhaven_proto::engine::Engine;
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{Content, Draft, Message};
+use nuhaven_proto::message::{CarrierDraft, Content, Draft, Message};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::topology::{Role, Route, Topology};
 use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Now, Seq, Slot, Transmit};
-use nuhaven_proto::wire::{Packet, ProbeReply, Reroute, RosterSummary, RoutedMessage};
+use nuhaven_proto::wire::{FencePacket, Packet, ProbeReply, Reroute, RosterSummary, RoutedMessage};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -160,11 +160,11 @@ impl Context {
         peers.choose(&mut self.rng).copied().unwrap_or_else(|| self.choose_honest_member())
     }
 
-    /// Returns the first slot of an incarnation of this node that is above all its earlier ones.
+    /// Returns the first slot for originals in a term that is above all earlier ones of this node. An echo needs no fence.
     pub fn open_incarnation(&self) -> Slot {
-        let after_tip = self.tip.map_or(0, |tip| tip.slot.seq.incarnation() + 1);
-        let incarnation = after_tip.max((self.now.unix_micros / 1_000_000) as u32);
-        Slot { sender: self.own_id, seq: Seq::new(self.roster.version, incarnation, 0) }
+        let after_tip = self.tip.map_or(0, |tip| tip.slot.seq.term() + 2);
+        let term = after_tip.max(derive_term(self.now.unix_micros));
+        Slot { sender: self.own_id, seq: Seq::new(self.roster.version, term + 1, 0) }
     }
 
     /// Returns a valid successor of [`Self::tip`] with a random payload.
@@ -198,6 +198,10 @@ impl Context {
     /// Signs `draft` with this node's key, whoever its sender is.
     pub fn sign_draft(&self, draft: &Draft) -> Message {
         draft.sign(&self.key).expect("attacks create well-formed drafts")
+    }
+
+    pub fn sign_carrier(&self, draft: CarrierDraft) -> Message {
+        draft.sign(&self.key).expect("attacks create well-formed carriers")
     }
 
     /// Signs `draft` and makes it the tip.
@@ -276,6 +280,8 @@ impl Context {
     }
 
     /// Drops the engine's votes, payloads and reports. Sends its requests, and the replies that make it look healthy.
+    ///
+    /// It drops the engine's fence requests too, because their promises would stop the echoes for crafted messages.
     pub fn send_unless_helpful(&mut self, transmit: Transmit) {
         let counter = match transmit.class {
             Class::Vote => "dropped_vote_frames",
@@ -286,7 +292,9 @@ impl Context {
                     | Packet::Answers(_)
                     | Packet::Chains(_)
                     | Packet::Unavailable(_)
-                    | Packet::Evidence(..),
+                    | Packet::Evidence(..)
+                    | Packet::Fence(_)
+                    | Packet::StabilityReports(_),
                 ) => "dropped_replies",
                 Some(Packet::ProbeReply(reply)) => {
                     let position = self.votes.get_position(transmit.peer).or(reply.position);
@@ -350,6 +358,18 @@ impl Context {
 
 pub fn to_round(elapsed: Duration) -> u64 {
     (elapsed.as_micros() / ROUND_INTERVAL.as_micros()) as u64
+}
+
+pub fn decode_fence_packet(bytes: &[u8]) -> Option<FencePacket> {
+    match Packet::decode(bytes)? {
+        Packet::Fence(packet) => Some(*packet),
+        _ => None,
+    }
+}
+
+/// Returns a term that rises every second, so that a restarted colluder signs no slot twice.
+pub fn derive_term(unix_micros: u64) -> u32 {
+    Seq::MIN_TERM + 2 * (unix_micros / 1_000_000 % (1 << 29)) as u32
 }
 
 /// Only a relay of `route` checks that `key` is the sender's.

@@ -14,7 +14,7 @@ use nuhaven_proto::types::{Class, KeyHash, MemberId, Seq, Slot, Transmit, Votes}
 use nuhaven_proto::wire::Packet;
 use rand::RngExt;
 
-use super::context::{Context, ROUNDS_PER_SECOND, encode_rerouted, to_round};
+use super::context::{Context, ROUNDS_PER_SECOND, derive_term, encode_rerouted, to_round};
 use super::node::Attack;
 use super::transport::SecondEndpoint;
 use super::votes::{ALL_VOTES, Binding, VoteBatch, create_answers};
@@ -179,7 +179,7 @@ impl Equivocation {
         }
         let key = NodeKey::from_seed(derive_seed(coalition.seed, "node key", sender.0.into()));
         let roster_version = coalition.equivocation_version.unwrap_or(roster.version);
-        let slot = Slot { sender, seq: Seq::new(roster_version, (coalition.start_unix_micros / 1_000_000) as u32, 0) };
+        let slot = Slot { sender, seq: Seq::new(roster_version, derive_term(coalition.start_unix_micros) + 1, 0) };
         let sign_version = |version: u8| {
             let payload = Bytes::from(vec![version; 256]);
             let content = Content { key_hash: KeyHash([version; 16]), payload, ..Content::default() };

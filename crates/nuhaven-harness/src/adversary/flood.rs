@@ -17,7 +17,7 @@ use super::relay::DropSome;
 use super::votes::{ALL_VOTES, Binding, MAX_BATCH_SIZE, VoteBatch};
 
 /// Upper bound of the size of a header with a `prev` and no links.
-const HEADER_SIZE: u64 = 200;
+const HEADER_SIZE: u64 = 221;
 
 /// Repeats one step at the flood intensity. The step must send at least one packet.
 pub struct Flood(pub fn(&mut Context));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use nuhaven_proto::message::{MAX_LINK_COUNT, Message};
+use nuhaven_proto::message::{CarrierDraft, MAX_LINK_COUNT, Message};
 use nuhaven_proto::types::{Class, FederationId, MemberId, MessageId, MessageRef, Seq, Slot, Transmit};
 use nuhaven_proto::wire::Packet;
 use rand::RngExt;
@@ -25,8 +25,14 @@ const MAX_COLLIDING_INDEX: u32 = 100;
 pub fn forge_message(context: &mut Context, slot: Slot) -> Message {
     let mut draft = context.create_draft(64);
     let id = MessageId(context.rng.random());
-    draft.slot = slot;
-    draft.prev = slot.index().checked_sub(1).map(|index| MessageRef { slot: slot.with_index(index), id });
+    let prev = slot.index().checked_sub(1).map(|index| MessageRef { slot: slot.with_index(index), id });
+    if slot.seq.is_carrier() {
+        let seq = Seq::new(slot.seq.roster_version(), slot.seq.term() - 1, 0);
+        (draft.slot, draft.prev) = (Slot { seq, ..slot }, None);
+        let original = &context.sign_draft(&draft);
+        return context.sign_carrier(CarrierDraft { seq: slot.seq, prev, is_renumbered: true, original });
+    }
+    (draft.slot, draft.prev) = (slot, prev);
     context.sign_draft(&draft)
 }
 
@@ -200,7 +206,7 @@ impl Attack for IndexCollision {
         draft.prev = self
             .colliding_tip
             .filter(|tip| tip.slot.index() + 1 == slot.index() && tip.slot.index() < MAX_COLLIDING_INDEX);
-        let incarnation = self.colliding_tip.map_or(slot, |tip| tip.slot.max(slot)).seq.incarnation() + 1;
+        let incarnation = self.colliding_tip.map_or(slot, |tip| tip.slot.max(slot)).seq.incarnation() + 2;
         let first_slot = Slot { seq: Seq::new(slot.seq.roster_version(), incarnation, 0), ..slot };
         draft.slot = draft.prev.map_or(first_slot, |prev| prev.slot.with_index(slot.index()));
         draft.content.links.push(MessageRef { slot: draft.slot, ..MessageRef::default() });

@@ -3,9 +3,10 @@
 use nuhaven_proto::engine::Engine;
 use nuhaven_proto::message::{Content, Header, MAX_PAYLOAD_SIZE};
 use nuhaven_proto::types::{Class, KeyHash, MemberId, Transmit};
+use nuhaven_proto::wire::FencePacket;
 use rand::RngExt;
 
-use super::context::Context;
+use super::context::{Context, decode_fence_packet};
 use super::node::Attack;
 
 /// The outboxes of the flooding members together hold this time of the budget, so a run ends soon after its workload.
@@ -62,7 +63,12 @@ impl PublisherFlood {
 impl Attack for PublisherFlood {
     fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
         let is_own = |header: Header| header.slot().sender == context.own_id;
-        if transmit.class > Class::Control && Header::decode(transmit.bytes.clone()).is_ok_and(is_own) {
+        let is_needed = match transmit.class {
+            Class::Vote => false,
+            Class::Control => matches!(decode_fence_packet(&transmit.bytes), Some(FencePacket::Request(_))),
+            _ => Header::decode(transmit.bytes.clone()).is_ok_and(is_own),
+        };
+        if is_needed {
             context.transmits.push(transmit);
         } else {
             context.send_unless_helpful(transmit);
