@@ -17,7 +17,7 @@ mod violations;
 use std::time::Duration;
 
 pub use history::*;
-pub use limits::{Limits, Period, SenderLimits};
+pub use limits::{Limits, Period, STALL_TIMEOUT, SenderLimits};
 pub use reachability::{Outage, Reachability};
 pub use record::{RecordParser, read_record};
 pub use rules::{Recovery, Verdict, check_history};

@@ -9,8 +9,8 @@ use crate::{Event, GAP_DEADLINE, NEVER, Reachability, Roster, Schedule, TOTALITY
 
 /// A sender whose updates no quorum reports abandons them after this time.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
-/// It fences again, and renumbers its carriers, after this time.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// It fences again, carries what was stable, and renumbers its carriers, after this time.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Which promises a schedule leaves in force.
 #[derive(Clone, Debug)]
@@ -33,6 +33,8 @@ pub struct SenderLimits {
     pub may_reuse_origin_seq: bool,
     /// Limit 4: one gap may cover carriers of two chains.
     pub may_be_late_after_gap: bool,
+    /// It lacks an honest quorum for [`STALL_TIMEOUT`], while Byzantine members may claim to vote.
+    pub may_stall: bool,
     /// The schedule erases, restores, clones or damages the data directory.
     pub loses_data: bool,
     /// The schedule revokes or replaces the key.
@@ -70,6 +72,9 @@ impl Limits {
         }
         for (node, sender) in senders.iter_mut().enumerate() {
             sender.loses_key = has_lost_key(&rosters, node);
+            let outage_time = reachability.outages[node].iter().map(|outage| outage.end.saturating_sub(outage.start));
+            sender.may_stall = schedule.is_honest.contains(&false)
+                && outage_time.fold(TOTALITY_LIMIT, Duration::saturating_add) >= STALL_TIMEOUT;
             sender.is_untrusted |= !schedule.is_honest(node);
             sender.may_reuse_origin_seq =
                 sender.is_untrusted && (has_steep_step || schedule.is_pruning || sender.loses_key);
@@ -103,6 +108,13 @@ impl Limits {
                 let is_lost =
                     |node: &usize| senders[*node].is_untrusted || is_absent(node) || period.disk_losses.contains(node);
                 period.lost_senders = (0..senders.len()).filter(is_lost).collect();
+                // Even an update that every node had may be left with too few holders in a quorum.
+                let is_history_at_risk = iter_pairs(rosters).any(|(old, new)| {
+                    new.get_quorum() <= loss_count + new.count_removed_keys(old) + new.count_byzantine()
+                });
+                if is_history_at_risk {
+                    period.delivery_times = Duration::ZERO..=*period.delivery_times.end();
+                }
                 stranding_periods.push(period);
             }
         }

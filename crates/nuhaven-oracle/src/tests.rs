@@ -283,7 +283,9 @@ fn responses_agree_with_each_other_and_with_the_log() {
     fixture.assert_mutation(&[Durability], |run| run.logs[0].truncate(SECOND));
     fixture.add_events(350, [Event::LoseDisk(0)]);
     fixture.assert_mutation(&[], |run| run.add_response(SECOND, 400, failure));
-    fixture.assert_mutation(&[Idempotency], |run| run.add_response(SECOND, 400, Response::Pending(Id([7; 32]))));
+    fixture.assert_mutation(&[], |run| run.add_response(SECOND, 400, Response::Pending(Id([7; 32]))));
+    fixture
+        .assert_mutation(&[Durability, Idempotency], |run| run.add_response(SECOND, 400, Response::Saved(Id([7; 32]))));
 }
 
 #[test]

@@ -155,6 +155,12 @@ impl Storage for ObservedStorage {
         if let Some(monitor) = &self.monitor {
             self.file_system.run_untimed(|| monitor.lock().handle_record(record, &mut self.writer));
         }
+        match record {
+            Record::Message(message) => tracing::trace!(stored = ?message.header().reference()),
+            Record::Votes(reference, votes) => tracing::trace!(?reference, ?votes),
+            Record::Delivery(header, _) => tracing::trace!(delivered = ?header.reference()),
+            _ => {}
+        }
         let size = match record {
             Record::Message(message) | Record::Repair(message) => RECORD_SIZE + message.bytes().len(),
             Record::Entry(_, Some(value)) | Record::Blob(_, Some(value)) => RECORD_SIZE + value.len(),

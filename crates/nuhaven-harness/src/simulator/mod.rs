@@ -35,7 +35,7 @@ pub use action::Action;
 pub use command::{Arguments, run_command};
 pub use disk::DiskSpeed;
 pub use network::{Packet, PacketFilter};
-use nuhaven_oracle::{Event, Id};
+use nuhaven_oracle::{Event, GAP_DEADLINE, Id, Limits, Reachability, STALL_TIMEOUT};
 use nuhaven_proto::engine::Engine;
 use nuhaven_proto::roster::SignedRoster;
 use nuhaven_proto::types::{MessageId, Transmit};
@@ -230,8 +230,10 @@ impl Simulation {
     pub fn wait_for_convergence(&mut self) {
         self.run_until(self.scenario().duration);
         let (mut entry_count, mut progress_at) = (0, self.time);
-        let timeout =
-            CONVERGENCE_TIMEOUT + to_nanos(nuhaven_oracle::GAP_DEADLINE) * Nanos::from(self.schedule.is_pruning);
+        let limits = Limits::new(&self.schedule, &Reachability::new(&self.schedule));
+        let timeout = CONVERGENCE_TIMEOUT
+            + to_nanos(GAP_DEADLINE) * Nanos::from(self.schedule.is_pruning)
+            + to_nanos(STALL_TIMEOUT) * Nanos::from(!limits.stranding_periods.is_empty());
         while self.time < progress_at + timeout {
             self.run_steps(self.time + CONVERGENCE_CHECK_INTERVAL);
             let mut clients = self.iter_clients().filter(|client| self.availability.is_available(client.history.node));

@@ -56,7 +56,8 @@ fn check_seqs(context: &Context, violations: &mut Violations) {
     let may_renumber = context.limits.has_steep_step || context.limits.may_stall_until(context.history.end);
     for &(seq, index) in &renumbered {
         let message = &context.messages[index];
-        if !may_renumber && !context.get_sender_limits(message.sender).is_untrusted {
+        let limits = context.get_sender_limits(message.sender);
+        if !may_renumber && !limits.may_stall && !limits.is_untrusted {
             violations
                 .add(Promise::Consistency, format_args!("{message} was renumbered to {seq:?} without a steep step"));
         }

@@ -86,7 +86,9 @@ impl RequestChecker<'_> {
                 // A key that has expired gives `outcome_unknown`, which a recovering node defers by queuing the update.
                 Response::Queued(_) | Response::Failed(_) if !context.schedule.is_pruning => remembered_save,
                 Response::Pending(id) | Response::Saved(id) => {
-                    let binding = signed.filter(is_remembered).or(saved).filter(|_| context.has_one_chain(node));
+                    // Another data directory may hold another pending message for the update, but must never save it.
+                    let other_save = saved.filter(|_| matches!(response, Response::Saved(_)));
+                    let binding = signed.filter(is_remembered).or(other_save).filter(|_| context.has_one_chain(node));
                     binding.filter(|earlier| get_id(earlier) != Some(id))
                 }
                 _ => None,

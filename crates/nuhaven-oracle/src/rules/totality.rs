@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use super::{Context, Verdict};
-use crate::{Exchange, GAP_DEADLINE, Log, NEVER, NodeHistory, Outage, Promise, Response, TOTALITY_LIMIT};
+use crate::{
+    Exchange, GAP_DEADLINE, Log, NEVER, NodeHistory, Outage, Promise, Response, STALL_TIMEOUT, TOTALITY_LIMIT,
+};
 
 /// Bytes that live traffic takes on a link per payload byte.
 const INGRESS_RATIO: f64 = 1.75;
@@ -79,21 +81,24 @@ impl<'a> Totality<'a> {
         let mut starts = Vec::new();
         for (index, message) in context.messages.iter().enumerate() {
             let (first_time, dependencies) = (context.first_times[index], context.dependencies[index].iter().flatten());
-            let mut time = dependencies.map(|other| blocked_until[*other as usize]).max().unwrap_or_default();
+            let mut start = dependencies.map(|other| blocked_until[*other as usize]).max().unwrap_or_default();
+            let mut is_outside_limits = false;
             for period in
                 context.limits.stranding_periods.iter().filter(|item| item.delivery_times.contains(&first_time))
             {
+                // A sender that remains carries the update again once it has noticed the stall.
                 let is_lost = period.lost_senders.contains(&message.sender);
-                time = time.max(if is_lost { spread_times[index] } else { period.last_event_at });
-                has_stranded_message |= time == NEVER;
+                let carried_at = if is_lost { NEVER } else { period.last_event_at + STALL_TIMEOUT };
+                (start, is_outside_limits) = (start.max(carried_at.min(spread_times[index])), true);
+                has_stranded_message |= start == NEVER;
             }
             if id_counts.get(&(message.sender, message.origin_seq)).is_some_and(|count| *count > 1) {
-                time = time.max(spread_times[index]);
+                start = start.max(spread_times[index]);
             }
-            blocked_until[index] = time;
+            blocked_until[index] = if is_outside_limits { start.max(spread_times[index]) } else { start };
             let equivocation_end =
                 if accused.contains(&message.sender) { last_mass_outage_end } else { Duration::ZERO };
-            starts.push(first_time.max(time).max(equivocation_end));
+            starts.push(first_time.max(start).max(equivocation_end));
         }
         Self { context, starts, has_stranded_message }
     }

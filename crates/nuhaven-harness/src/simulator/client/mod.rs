@@ -8,7 +8,7 @@ use nuhaven_oracle::{Id, Log, NEVER, NodeHistory, SignedMessage};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{MemberId, MessageId, Transmit};
-use nuhaven_store::{Cursor, Delivery, EntryBody, Follower, ReadError, ReadOptions, Reader};
+use nuhaven_store::{Cursor, Delivery, Direction, EntryBody, Filter, Follower, ReadError, ReadOptions, Reader};
 pub use publisher::{Call, Publisher};
 use rustc_hash::FxHashSet;
 
@@ -91,8 +91,10 @@ impl Client {
         let mut cursor = self.cursor.unwrap_or_else(|| reader.get_oldest_cursor());
         let follower = self.follower.take().unwrap_or_else(|| reader.register_follower(cursor));
         while cursor != reader.get_end_cursor() {
-            let entries = match reader.read_entries(cursor, ReadOptions { with_payload, ..ReadOptions::default() }) {
-                Ok(entries) if !entries.is_empty() => entries,
+            let (range, options) =
+                (cursor..reader.get_end_cursor(), ReadOptions { with_payload, ..ReadOptions::default() });
+            let page = match reader.search_entries(range, &Filter::default(), Direction::Forward, options) {
+                Ok(page) if page.next != cursor => page,
                 Ok(_) => break,
                 Err(ReadError::Damaged(_)) => {
                     self.damaged_cursor = Some(cursor);
@@ -109,8 +111,8 @@ impl Client {
                     break;
                 }
             };
-            for entry in entries {
-                cursor = entry.cursor;
+            cursor = page.next;
+            for entry in page.entries {
                 match entry.body {
                     EntryBody::Delivery(delivery) => self.record_delivery(at, environment, delivery, violations),
                     EntryBody::Gap(gap) => {
