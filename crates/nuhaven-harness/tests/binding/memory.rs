@@ -3,9 +3,11 @@
 //! Each test measures the whole process, so run one at a time.
 
 use std::ops::Range;
+use std::path::Path;
 
-use nuhaven_proto::engine::Protocol;
+use nuhaven_proto::engine::{NodeState, Protocol};
 use nuhaven_proto::message::Draft;
+use nuhaven_proto::roster::Budget;
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Slot, Votes};
 use nuhaven_proto::wire::Frame;
 use nuhaven_store::{Config, DiskFileSystem};
@@ -17,25 +19,41 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MAX_RESIDENT_BYTES: u64 = 512_000_000;
 const HOSTILE_SENDERS: Range<u16> = 2400..3000;
-const HOSTILE_VOTER_COUNT: usize = 100;
+const HOSTILE_VOTER_RANKS: Range<usize> = 412..512;
 /// The echo window of a default quota is 2,166.
 const CHAIN_LENGTH: u32 = 2150;
 /// The messages of each sender that are delivered, one at a time, so that no chain is idle.
 const DELIVERED_COUNT: u32 = 64;
 
-fn send_votes(node: &mut Node, voter_count: usize, references: &[MessageRef], votes: Votes) {
+fn send_votes(node: &mut Node, ranks: Range<usize>, references: &[MessageRef], votes: Votes) {
     let frame =
         Frame { explicit: references.iter().map(|&reference| (reference, votes)).collect(), ..Frame::default() };
     let tip = node.sign_message(None, 0);
-    node.send_frame(0..voter_count, &frame, &tip);
+    node.send_frame(ranks, &frame, &tip);
     node.sent_packets.clear();
+}
+
+fn start_node(directory: &Path) -> Node {
+    // All messages arrive on one of the 16 stripes, which must carry the default budget.
+    let budget = Budget {
+        messages_per_second: 16 * Budget::DEFAULT.messages_per_second,
+        bytes_per_second: 16 * Budget::DEFAULT.bytes_per_second,
+    };
+    Node::start_on(DiskFileSystem::open(directory).unwrap(), Config::new(1), |scenario| scenario.budget = budget).0
+}
+
+fn read_peak_bytes() -> u64 {
+    procfs::process::Process::myself().unwrap().status().unwrap().vmhwm.unwrap() << 10
 }
 
 /// The senders push 10,000 messages/s with `link_count` links each, of which the node gets those that `is_sent` selects.
 fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
     let directory = tempfile::tempdir().unwrap();
-    let (mut node, _) = Node::start_on(DiskFileSystem::open(directory.path()).unwrap(), Config::new(1), |_| ());
+    let mut node = start_node(directory.path());
     node.run_steps(200);
+    send_votes(&mut node, 0..512, &[], Votes::ECHO);
+    node.run_steps(200);
+    assert_eq!(node.engine.state(), NodeState::Ready, "precondition: the node echoes");
     let (mut tips, mut prefixes) = (Vec::new(), Vec::<Vec<MessageRef>>::new());
     let keys = Vec::from_iter(HOSTILE_SENDERS.map(|sender| node.scenario.derive_key(sender.into())));
     let mut template = Draft::default();
@@ -62,17 +80,21 @@ fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
         tips = references.clone();
         prefixes.extend((index < DELIVERED_COUNT).then(|| references.clone()));
         if index % 50 == 0 {
-            send_votes(&mut node, FEEDBACK_THRESHOLD, &prefixes[delivered_count], Votes::DELIVERED);
+            send_votes(&mut node, 0..FEEDBACK_THRESHOLD, &prefixes[delivered_count], Votes::DELIVERED);
             delivered_count += 1;
         } else if index % 50 == 25 && is_sent(index) {
-            send_votes(&mut node, HOSTILE_VOTER_COUNT, &references, Votes::ECHO);
+            send_votes(&mut node, HOSTILE_VOTER_RANKS, &references, Votes::ECHO);
         }
     }
     let (delivery_count, version_count) = (node.run_steps(100), node.engine.get_status().tracked_messages);
-    let peak_bytes = procfs::process::Process::myself().unwrap().status().unwrap().vmhwm.unwrap() << 10;
+    let peak_bytes = read_peak_bytes();
     println!("sent_count {sent_count}, version_count {version_count}, peak_bytes {peak_bytes}");
     assert_eq!(delivery_count, delivered_count * HOSTILE_SENDERS.len(), "precondition: every chain advances");
     assert!(version_count + delivery_count >= sent_count * 99 / 100, "precondition: the node stores the messages");
+    drop(node);
+    start_node(directory.path()).run_steps(200);
+    let peak_bytes = read_peak_bytes();
+    println!("peak_bytes {peak_bytes} after a restart");
     assert!(peak_bytes <= MAX_RESIDENT_BYTES, "peak_bytes {peak_bytes} exceeds {MAX_RESIDENT_BYTES}");
 }
 

@@ -128,6 +128,7 @@ impl Node {
     pub fn send_frame(&mut self, ranks: impl IntoIterator<Item = usize>, frame: &Frame, tip: &Message) -> usize {
         for voter in ranks.into_iter().map_while(|rank| self.voters.get(rank)) {
             let FrameRequest { since, tag_seed, tag_size } = self.requests[voter];
+            self.positions.retain(|member, position| member != voter || position.kind == since.kind);
             let position =
                 self.positions.entry(*voter).or_insert(StreamPosition { stream: since.stream + 1, number: 0, ..since });
             position.number += 1;
@@ -175,6 +176,8 @@ impl Node {
             let mut output = Output::default();
             self.now.monotonic += STEP_TIME;
             self.engine.handle_durable(self.flusher.flush_batches().unwrap());
+            std::iter::from_fn(|| self.reader.run_lookup())
+                .for_each(|lookup| self.engine.handle_lookup(self.now, lookup));
             self.engine.poll_output(self.now, &EmptyQueues, &mut output);
             self.delivery_count += output.events.iter().filter(|event| matches!(event, Event::Delivered(_))).count();
             self.push_count += output.transmits.iter().filter(|transmit| transmit.class == Class::Push).count();

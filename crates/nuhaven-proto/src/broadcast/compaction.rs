@@ -140,7 +140,7 @@ impl Chain {
         let mut first_released_index = self.ends.voted;
         if let Some(share) = share {
             self.compact_to_share(share);
-            first_released_index = 0;
+            first_released_index = first_released_index.min(self.next_index.saturating_add(share));
         }
         let first_position = self.find_slot(first_released_index.max(self.next_index + 1)).start;
         let undecided = self.versions.range_mut(first_position..).filter(|version| !version.is_decided);

@@ -152,14 +152,16 @@ fn votes_for_every_version_of_advancing_chains_allocate_a_bounded_number_of_tall
 
 #[test]
 fn lagging_headers_with_honest_votes_are_freed_above_the_limit() {
-    let (mut node, chains) = exceed_lagging_count(|_| true);
-    node.store_headers(&chains[0][4..2000]);
-    node.broadcast.raise_ends(chains[0][0].slot(), Ends { voted: chains[0].len() as u32, ..Ends::default() });
-    for (index, seconds) in [(4, 12), (5, 14)] {
-        deliver_message(&mut node, &chains[0][index]);
+    let (mut node, length) = (TestNode::new(10), MAX_LAGGING_COUNT as u32 + 1000);
+    let chain = create_chain(create_slot(1, 1, 0), None, length, 0);
+    node.store_headers(&chain);
+    node.broadcast.raise_ends(chain[0].slot(), Ends { voted: length, ..Ends::default() });
+    for (header, seconds) in chain.iter().zip([2, 4, 6]) {
+        deliver_message(&mut node, header);
         release_memory_at(&mut node, seconds);
     }
-    assert!(chains[0].iter().filter_map(|header| node.broadcast.get_header(header.reference())).count() <= 2);
+    let header_count = chain.iter().filter_map(|header| node.broadcast.get_header(header.reference())).count();
+    assert_eq!(header_count, MAX_LAGGING_COUNT);
 }
 
 #[test]
