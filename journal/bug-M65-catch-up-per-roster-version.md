@@ -7,7 +7,7 @@ The same updates under one version took 0.5 s. Nothing is lost.
 
 **Cause.** `roster/sync.rs` requests a manifest, then its changed chunks, and only then the next manifest. A wiped node fetches backwards, so its oldest messages wait for all versions.
 
-**Open.** No fix was attempted. The present packets allow a window of requests, but the change is not small. Only an adjacent held version can authenticate a manifest, so a window needs bounded buffers of unverified
-manifests and chunks for each peer. The fork detection relies on one pending request per peer. A peer also serves at most 1,024 responses in 4 s, which is 512 versions.
+**Fix.** Each added version requests a range of the following ones, as differences ([roster-transfer](roster-transfer.md#ranges-and-differences)).
+We first thought that this needs buffers of unverified manifests for each peer. It does not: a range starts at a held version, so each element is verified as it is read.
 
-**Test.** `known_issue_m65_catch_up_of_sixty_versions_exceeds_five_seconds`.
+**Tests.** `each_round_trip_fetches_a_full_range` and `two_hundred_versions_arrive_within_five_seconds_despite_faulty_peers_and_loss`.

@@ -1,4 +1,4 @@
-# R27 (open): a refused roster spreads from a member that starts with it
+# R27 (a stated limit): a refused roster spreads from a member that starts with it
 
 **Found by** a tester of the roster and storage fixes (model-labelled), on real processes. Release 0.3.0 has it too.
 
@@ -27,4 +27,6 @@ close the documented way out of `cannot spread`.
 The three running nodes have the same files and get the same packets in both runs, even if member 0 remembers its refusal. In run 2, version 4 is in force, and has a quorum only if member 0 adopts it.
 So a rule that keeps version 4 out in run 1 stops the federation in run 2, as the undone fix did. Only a certificate of the old quorum inside the roster file would differ, and requiring one would forbid replacing dead members.
 
-**Tests.** `known_issue_r27_member_with_a_rotated_key_spreads_a_refused_version` and `known_issue_r27_member_with_an_accepted_key_spreads_a_refused_roster_file`.
+**Decision.** The check stays, because it stops the usual mistake. The manual and the refusal call it advisory, and say how a refused version takes effect. The refusal no longer claims that no node holds it.
+
+**Tests.** `member_with_a_rotated_key_spreads_a_version_that_apply_has_refused_as_unready` and its twin for an accepted key check that text, and that the nodes adopt the version, as run 2 requires.

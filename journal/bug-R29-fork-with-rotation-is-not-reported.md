@@ -17,4 +17,4 @@ and each attempt would reset the `key_mismatch` diagnosis. An initiation's MAC c
 
 **Cost.** At most one more key exchange per failed handshake attempt. During such a fork the session is opened every few seconds, so the forked node no longer reports `key_mismatch`. On real processes, all five nodes reported `roster_fork` within 14 s, and at every reading for a minute.
 
-**Not covered.** Forks that add or revoke the node, or rotate a second key: [R42](bug-R42-forks-without-a-session-are-not-reported.md).
+**Replaced.** That session missed forks that add or revoke the node, or rotate a second key. The fix of [R42](bug-R42-forks-without-a-session-are-not-reported.md) covers all of them, and removed it.

@@ -32,3 +32,30 @@ the assertion that the attack took place failed. They now advertise the true ver
 
 A model-labelled review found that this replacement was not as strict: no case was left in which false newer versions compete
 with the fetch of an older one. The test now runs both advertisement patterns for every seed, with the same limit.
+
+## Ranges and differences
+
+**Problem.** A node needed two round trips per missing version ([M65](bug-M65-catch-up-per-roster-version.md)), and the log stored each version whole ([M11](bug-M11-resource-bounds.md)).
+
+| Option | Consequence |
+|---|---|
+| A window of manifest and chunk requests | Rejected by analysis. Only an adjacent held version authenticates a manifest, so each peer needs a buffer of unverified ones |
+| Records and ranges of whole changed chunks | The plan. By calculation 9 KB per version at 3,000 members, so a range of 64 KiB holds 7, and one peer serves 110 in 4 s |
+| The changed members, without the chunk hashes | Built. 354 bytes against 329,494 for a whole roster. The receiver recomputes the hashes, and the signatures then cover the result. One type serves the log and the wire |
+
+In the log, the base is the preceding record, so the writer needs no index, and records of older formats are simply whole bases. The store treats them as opaque.
+The earlier objection that one damaged record takes all later ones had no weight: a node does not start if both copies of any roster record are damaged.
+Records that older releases wrote stay whole. In memory, a version has 47 chunk pointers instead of 3,000 member pointers.
+
+Ranges only accelerate the existing fetch. They have no timer and no retry, and never start another branch, so the fork rules are unchanged. A range goes to the sources of the last
+version and to one random advertiser. Without that one, a hostile member that answers first and serves one version per range would set the rate. Asking every advertiser would cost 6 MB per range at full size.
+
+**Result**, in virtual time with a 100 ms round trip, in either direction:
+
+| Missing versions | Before, at two round trips each | Now |
+|---|---|---|
+| 60 | 12 s | 0.4 s |
+| 200 | 40 s | 0.9 s |
+| 200, with 4 of 20 peers faulty and 10% loss (20 runs) | | 0.9 to 2.0 s |
+
+**A test was wrong.** The expected failure for the log's size measured from before the first sync, so it counted version 1 and would have failed after any fix.

@@ -72,11 +72,13 @@ fn publishing_pauses_while_32_mib_wait_for_the_disk() {
 #[test]
 fn roster_version_stores_no_unchanged_member_again() {
     let (mut node, _) = Node::start();
-    let roster =
-        node.engine.rosters().current().create_successor(node.scenario.derive_authority_seed(), |_| ()).unwrap();
-    let (roster_size, initial_size) = (roster.encode().len() as u64, node.reader.get_statistics().written_bytes);
-    node.engine.apply_roster(node.now, roster).unwrap();
-    node.run_steps(10);
-    let added_size = node.reader.get_statistics().written_bytes - initial_size;
-    assert!(added_size < roster_size / 10, "added_size {added_size}, roster_size {roster_size}");
+    // The first sync also writes version 1.
+    let [initial_size, final_size] = [(); 2].map(|()| {
+        let roster = node.engine.rosters().current().create_successor(node.scenario.derive_authority_seed(), |_| ());
+        node.engine.apply_roster(node.now, roster.unwrap()).unwrap();
+        node.run_steps(10);
+        node.reader.get_statistics().written_bytes
+    });
+    let (added_size, roster_size) = (final_size - initial_size, node.engine.rosters().current().encode().len() as u64);
+    assert!((1..roster_size / 10).contains(&added_size), "added_size {added_size}, roster_size {roster_size}");
 }
