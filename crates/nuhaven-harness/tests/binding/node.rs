@@ -176,6 +176,7 @@ impl Node {
             let mut output = Output::default();
             self.now.monotonic += STEP_TIME;
             self.engine.handle_durable(self.flusher.flush_batches().unwrap());
+            self.flusher.run_maintenance(self.now).unwrap();
             std::iter::from_fn(|| self.reader.run_lookup())
                 .for_each(|lookup| self.engine.handle_lookup(self.now, lookup));
             self.engine.poll_output(self.now, &EmptyQueues, &mut output);
