@@ -21,11 +21,11 @@ const MAX_LONG_TAG_SAMPLE_SIZE: u16 = 200;
 /// The probability that, in one equivocator's chain, any node miscounts more votes than its margin.
 const MAX_MISCOUNT_PROBABILITY: f64 = 1e-12;
 
-/// What a fifth of the members can store at a node: half of the default retention, and about 250 MB of memory.
-const COALITION_WINDOW: Window = Window { message_count: 1_300_000, byte_count: 10 << 30 };
+/// What a fifth of the members can store at a node: 10 GiB of disk, and about 120 MB of memory.
+const COALITION_WINDOW: Window = Window { message_count: 600 * 1024, byte_count: 10 << 30 };
 /// What the hubs among that fifth can store in addition, in messages.
-const COALITION_BURST_COUNT: u64 = COALITION_WINDOW.message_count / 4;
-const MIN_WINDOW: Window = Window { message_count: 2048, byte_count: 16 << 20 };
+const COALITION_BURST_COUNT: u64 = 325_000;
+const MIN_WINDOW: Window = Window { message_count: 1024, byte_count: 16 << 20 };
 const MAX_WINDOW: Window = Window { message_count: 65_536, byte_count: 256 << 20 };
 /// The first message of a chain takes this fraction of a window's message count, which bounds a key's open chains.
 const CHAINS_PER_WINDOW: u64 = 16;
@@ -194,7 +194,7 @@ mod tests {
     #[test]
     fn coalition_fills_half_of_the_default_retention() {
         let window = Window::for_member(3000, &Quota::DEFAULT);
-        assert_eq!((window.message_count, window.byte_count >> 20), (2166, 17));
+        assert_eq!((window.message_count, window.byte_count >> 20), (1024, 17));
         assert!(window.has_room(Window::default(), 15, 1) && !window.has_room(Window::default(), 16, 1));
     }
 }

@@ -484,14 +484,17 @@ pub struct Recovered {
 }
 
 impl Recovered {
-    /// Adds the headers of the voted messages that `is_selected` chooses, if the log has omitted them.
+    /// Moves the readable messages that `is_selected` chooses from `unread_messages` to `messages`.
     pub fn load_omitted_headers(&mut self, storage: &mut dyn Storage, is_selected: impl Fn(MessageRef) -> bool) {
-        let voted = self.votes.iter().map(|&(reference, _)| reference).filter(|&reference| is_selected(reference));
-        let omitted =
-            voted.filter(|reference| self.messages.binary_search_by_key(reference, Header::reference).is_err());
-        let headers: Vec<_> =
-            omitted.filter_map(|reference| Some(storage.read_message(reference)?.header().to_detached())).collect();
-        self.messages.extend(headers);
+        self.unread_messages.retain(|&reference| {
+            let header = is_selected(reference).then(|| read_open_header(storage, reference)).flatten();
+            header.map(|header| self.messages.push(header)).is_none()
+        });
         self.messages.sort_by_key(Header::reference);
     }
+}
+
+/// Reads the header of an element of [`Recovered::unread_messages`], unless it is a second copy of another message.
+pub fn read_open_header(storage: &mut dyn Storage, reference: MessageRef) -> Option<Header> {
+    Some(storage.read_message(reference)?.header().to_detached()).filter(|header| header.reference() == reference)
 }

@@ -19,7 +19,7 @@ use crate::tail::Increment;
 use crate::version_map::StoredVersion;
 use crate::{Config, FileId, FileSystem, StoreError};
 
-/// Above this number of open messages, start-up reads none that has a vote. Most of them may never be delivered.
+/// Above this number of open messages, start-up returns no header of one. Most of them may never be delivered.
 const MAX_RECOVERED_HEADER_COUNT: u64 = 65_536;
 
 type FileSizes = BTreeMap<FileId, u64>;
@@ -201,7 +201,8 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result
         }
         let votes = bits.without(ORIGIN_BITS);
         recovered.votes.extend((!votes.is_empty()).then_some((reference, votes)));
-        if votes.is_empty() || totals.message_count <= MAX_RECOVERED_HEADER_COUNT {
+        let may_be_legacy_outbox = votes.is_empty() && state.log.legacy_outbox.last_incarnation.is_some();
+        if may_be_legacy_outbox || totals.message_count <= MAX_RECOVERED_HEADER_COUNT {
             open_messages.extend(location.map(|location| (reference, location)));
         } else {
             recovered.unread_messages.extend(location.map(|_| reference));

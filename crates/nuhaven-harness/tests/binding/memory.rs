@@ -5,9 +5,10 @@
 use std::ops::Range;
 use std::path::Path;
 
+use nuhaven_harness::scenario::Scenario;
 use nuhaven_proto::engine::{NodeState, Protocol};
 use nuhaven_proto::message::Draft;
-use nuhaven_proto::roster::Budget;
+use nuhaven_proto::roster::{Budget, Quota};
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Slot, Votes};
 use nuhaven_proto::wire::Frame;
 use nuhaven_store::{Config, DiskFileSystem};
@@ -20,10 +21,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const MAX_RESIDENT_BYTES: u64 = 512_000_000;
 const HOSTILE_SENDERS: Range<u16> = 2400..3000;
 const HOSTILE_VOTER_RANKS: Range<usize> = 412..512;
-/// The echo window of a default quota is 2,166.
-const CHAIN_LENGTH: u32 = 2150;
-/// The messages of each sender that are delivered, one at a time, so that no chain is idle.
-const DELIVERED_COUNT: u32 = 64;
+/// All hostile senders are hubs, whose echo window is then 1,565.
+const CHAIN_LENGTH: u32 = 1550;
+/// Up to this many messages of each sender are delivered, one every 3 s, so that no chain is idle.
+const DELIVERED_COUNT: u32 = 100;
 
 fn send_votes(node: &mut Node, ranks: Range<usize>, references: &[MessageRef], votes: Votes) {
     let frame =
@@ -39,14 +40,19 @@ fn start_node(directory: &Path) -> Node {
         messages_per_second: 16 * Budget::DEFAULT.messages_per_second,
         bytes_per_second: 16 * Budget::DEFAULT.bytes_per_second,
     };
-    Node::start_on(DiskFileSystem::open(directory).unwrap(), Config::new(1), |scenario| scenario.budget = budget).0
+    let edit = |scenario: &mut Scenario| {
+        scenario.budget = budget;
+        HOSTILE_SENDERS.for_each(|sender| scenario.roles[usize::from(sender)].quota = Quota::HUB);
+    };
+    Node::start_on(DiskFileSystem::open(directory).unwrap(), Config::new(1), edit).0
 }
 
 fn read_peak_bytes() -> u64 {
     procfs::process::Process::myself().unwrap().status().unwrap().vmhwm.unwrap() << 10
 }
 
-/// The senders push 10,000 messages/s with `link_count` links each, of which the node gets those that `is_sent` selects.
+/// The senders use most of the default budget for messages with `link_count` links, of which the node gets those that
+/// `is_sent` selects.
 fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
     let directory = tempfile::tempdir().unwrap();
     let mut node = start_node(directory.path());
@@ -59,7 +65,9 @@ fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
     let mut template = Draft::default();
     node.sign_edited(None, |draft| template = draft.clone());
     let (mut delivered_count, mut sent_count) = (0, 0);
-    for index in 0..CHAIN_LENGTH + DELIVERED_COUNT / 2 {
+    let messages_per_step: u16 = if link_count <= 16 { 200 } else { 75 };
+    let period = u32::from(messages_per_step / 4);
+    for index in 0..CHAIN_LENGTH + CHAIN_LENGTH / period {
         let links = prefixes.first().map_or(Vec::new(), |first| first[..link_count].to_vec());
         let mut references = Vec::new();
         for (rank, (sender, key)) in HOSTILE_SENDERS.map(MemberId).zip(&keys).enumerate() {
@@ -72,17 +80,17 @@ fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
                 node.engine.handle_packet(node.now, sender, Class::Push, message.bytes().clone());
                 sent_count += 1;
             }
-            if sender.0 % 200 == 0 {
+            if sender.0 % messages_per_step == 0 {
                 node.run_steps(1);
             }
             references.push(message.header().reference());
         }
         tips = references.clone();
         prefixes.extend((index < DELIVERED_COUNT).then(|| references.clone()));
-        if index % 50 == 0 {
+        if index % period == 0 {
             send_votes(&mut node, 0..FEEDBACK_THRESHOLD, &prefixes[delivered_count], Votes::DELIVERED);
             delivered_count += 1;
-        } else if index % 50 == 25 && is_sent(index) {
+        } else if index % period == period / 2 && is_sent(index) {
             send_votes(&mut node, HOSTILE_VOTER_RANKS, &references, Votes::ECHO);
         }
     }
@@ -99,19 +107,25 @@ fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
 }
 
 #[test]
-#[ignore = "signs and verifies 1.3 million messages"]
+#[ignore = "signs and verifies 950,000 messages"]
 fn full_windows_of_advancing_chains_stay_within_512_mb() {
     assert_memory_bound(0, |_| true);
 }
 
 #[test]
-#[ignore = "signs and verifies 1.3 million messages"]
+#[ignore = "signs and verifies 950,000 messages"]
 fn full_windows_of_messages_with_links_stay_within_512_mb() {
-    assert_memory_bound(16, |_| true);
+    assert_memory_bound(64, |_| true);
 }
 
 #[test]
-#[ignore = "signs 1.3 million messages"]
+#[ignore = "signs and verifies 950,000 messages"]
+fn full_windows_that_get_no_echo_stay_within_512_mb() {
+    assert_memory_bound(16, |index| index != DELIVERED_COUNT);
+}
+
+#[test]
+#[ignore = "signs 950,000 messages"]
 fn advancing_chains_with_holes_stay_within_512_mb() {
     assert_memory_bound(0, |index| index % 2 == 1);
 }

@@ -278,15 +278,15 @@ impl Engine {
             }
         };
         recovered.messages.iter().for_each(|header| insert_header(broadcast, header.clone()));
-        for &(reference, votes) in &recovered.votes {
-            if !broadcast.is_stored(reference)
-                && let Some(message) = log.storage.read_message(reference)
-            {
-                insert_header(broadcast, message.header().to_detached());
+        for &reference in &recovered.unread_messages {
+            if let Some(header) = crate::storage::read_open_header(log.storage.as_mut(), reference) {
+                insert_header(broadcast, header);
                 broadcast.release_header(reference);
             }
-            broadcast.restore_votes(reference, votes);
         }
+        recovered.votes.iter().for_each(|&(reference, votes)| broadcast.restore_votes(reference, votes));
+        // No vote waits for these yet.
+        broadcast.changes.inserted = Vec::new();
         // A peer learns the other chains from `prev`. A pruned tip is announced too, since one member may still serve it.
         let chains: Vec<_> = broadcast.frontier().chains().copied().collect();
         self.announcer.delivered_count = chains.iter().map(|chain| u64::from(chain.last.end())).sum();

@@ -8,7 +8,7 @@ use crate::config::{Limits, Window};
 use crate::types::{MessageRef, Seq};
 
 /// A sender has at most this fraction of its echo window sent and not stable.
-pub const WINDOW_DIVISOR: u64 = 4;
+pub const WINDOW_DIVISOR: u64 = 2;
 
 struct Sent {
     reference: MessageRef,

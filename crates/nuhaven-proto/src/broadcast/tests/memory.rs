@@ -205,9 +205,9 @@ fn vote_beyond_the_tallies_counts_for_no_version_of_another_branch() {
 }
 
 #[test]
-fn hubs_raise_the_windows_of_a_fifth_of_the_members_by_a_quarter_at_most() {
+fn hubs_raise_the_windows_of_a_fifth_of_the_members_by_a_fixed_total() {
     let first = crate::test_support::create_signed_roster(3000);
-    for (hub_count, min_hub_window) in [(1, 65_536), (30, 12_000), (3000, 2700)] {
+    for (hub_count, min_hub_window) in [(1, 65_536), (30, 11_857), (3000, 1565)] {
         let second = first.create_successor([0; 32], |draft| {
             draft.members[..hub_count].iter_mut().for_each(|member| member.quota = Quota::HUB)
         });
@@ -215,7 +215,7 @@ fn hubs_raise_the_windows_of_a_fifth_of_the_members_by_a_quarter_at_most() {
         let samples = Samples::new(&create_key(0), rosters.current().roster());
         let broadcast = Broadcast::new(MemberId(0), &rosters, samples, Default::default(), Default::default());
         let message_count: u64 = (0..600).map(|member| broadcast.get_window(MemberId(member)).message_count).sum();
-        assert!(message_count <= 1_625_000, "hub_count {hub_count} gives message_count {message_count}");
+        assert!(message_count <= 600 * 1024 + 325_000, "hub_count {hub_count} gives message_count {message_count}");
         assert!(broadcast.get_window(MemberId(0)).message_count >= min_hub_window);
     }
 }
