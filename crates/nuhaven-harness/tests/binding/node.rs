@@ -106,8 +106,8 @@ impl Node {
     pub fn sign_edited(&self, prev: Option<&Message>, edit: impl FnOnce(&mut Draft)) -> Message {
         let (roster, prev) = (self.engine.rosters().current().roster(), prev.map(|prev| prev.header().reference()));
         let slot = Slot { sender: SENDER, seq: Seq::new(1, 1, prev.map_or(0, |prev| prev.slot.end())) };
-        let timestamp_micros = Topology::new(roster).get_home_route(self.engine.member_id()) as u64;
-        let mut draft = Draft { federation: roster.federation, slot, prev, timestamp_micros, ..Draft::default() };
+        let route_hint = Topology::new(roster).get_home_route(self.engine.member_id()) as u16;
+        let mut draft = Draft { federation: roster.federation, slot, prev, route_hint, ..Draft::default() };
         edit(&mut draft);
         draft.sign(&self.scenario.derive_key(SENDER.index())).unwrap()
     }
