@@ -67,11 +67,12 @@ fn restored_update_whose_key_was_used_again_is_not_reported_as_never_sent() {
 
 #[test]
 fn restored_update_stays_failed_if_an_earlier_update_has_its_key() {
-    let (mut network, content, outbox_id) = create_network_with_content();
+    let (mut network, content, _) = create_network_with_content();
     let earlier = Incarnation::new(&network, 0, 1).with_present_time().sign_content(content);
     let node = &mut network.nodes[0];
     node.start();
-    create_request(node, "closed", &format!("link={}", crate::network::UNKNOWN_ID)).expect_status(202);
+    let request = create_request(node, "closed", &format!("link={}", crate::network::UNKNOWN_ID));
+    let outbox_id = request.expect_json::<Receipt>(202).outbox_id;
     node.stop();
     recover_messages(&mut network, &[earlier]);
     assert_eq!(wait_for_outcome(&network.nodes[0], &outbox_id).as_deref(), Some("key_reused"));

@@ -7,10 +7,12 @@ use nuhaven_node::files::{read_key, read_roster};
 use nuhaven_proto::message::{Content, Draft, Evidence};
 use nuhaven_proto::storage::{DeliveryNotes, Origin, Record};
 use nuhaven_proto::types::{KeyHash, MemberId, Seq, Slot};
-use nuhaven_store::{FileId, FileSystem};
+use nuhaven_store::{FileId, FileSystem, LegacyRecord};
 
 use crate::aliases::create_plain;
-use crate::history::{Incarnation, append_records, damage_bytes, find_bytes, get_id, write_deliveries};
+use crate::history::{
+    Incarnation, append_legacy_record, append_records, damage_bytes, find_bytes, get_id, write_deliveries,
+};
 use crate::network::{Network, RequestExt, UNKNOWN_ID};
 
 #[test]
@@ -141,19 +143,11 @@ fn equivocator_cannot_publish_and_its_evidence_is_listed() {
 fn own_message_restored_from_peers_is_not_reported_as_pending() {
     for (origin, expected_status, entry_status) in [(Origin::Client, 202, 200), (Origin::Peer, 503, 503)] {
         let mut network = Network::create(2, |_| {});
-        let node = &mut network.nodes[0];
-        let key = read_key(&node.config.key_file).unwrap();
-        let federation = read_roster(&node.config.roster_file).unwrap().roster().federation;
-        let slot = Slot { sender: MemberId(0), seq: Seq::new(1, 1, 0) };
         let content = Content { key_hash: KeyHash::from_key(b"key"), ..Content::default() };
-        let timestamp_micros = jiff::Timestamp::now().as_microsecond() as u64;
-        let message = Draft { federation, slot, timestamp_micros, content, ..Draft::default() }.sign(&key).unwrap();
-        let (mut writer, mut flusher, ..) =
-            nuhaven_store::open(node.file_system.clone(), nuhaven_store::Config::new(0)).unwrap();
-        writer.append_legacy_record(nuhaven_store::LegacyRecord::Origin(message.header().reference(), origin));
-        writer.append(Record::Message(&message));
-        writer.start_sync();
-        flusher.flush_batches().unwrap();
+        let message = Incarnation::new(&network, 0, 1).with_format_1().with_present_time().sign_content(content);
+        let node = &mut network.nodes[0];
+        append_legacy_record(node, LegacyRecord::Origin(message.header().reference(), origin));
+        append_records(node, [Record::Message(&message)]);
         node.start();
         let path = format!("/v1/messages/{}", message.header().id());
         node.get(&path).expect_problem(503, "recovering");
@@ -161,10 +155,13 @@ fn own_message_restored_from_peers_is_not_reported_as_pending() {
         node.get(&path).expect_problem(503, "recovering");
         node.get(&format!("/v1/outbox/{}", message.header().id())).expect_status(entry_status);
 
-        let request = node.post("/v1/messages?timeout_ms=50000").header("idempotency-key", "key");
-        let publisher = std::thread::spawn(|| request.expect_json::<Receipt>(201));
         network.start_stopped_nodes();
-        assert_eq!(publisher.join().unwrap().id, message.header().id().to_string());
+        let node = &network.nodes[0];
+        let retry: Receipt =
+            node.post("/v1/messages?timeout_ms=50000").header("idempotency-key", "key").expect_json(201);
+        assert!(origin == Origin::Peer || retry.id == get_id(&message));
+        let last_id = node.publish("last");
+        assert_eq!(node.get("/v1/deliveries?aliases=true").read_ids(), [retry.id, last_id]);
     }
 }
 

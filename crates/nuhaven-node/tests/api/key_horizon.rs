@@ -73,6 +73,7 @@ fn retry_of_an_update_inside_a_gap_does_not_follow_its_successor() {
         network.nodes[1..].iter().for_each(|node| prune_message(node, &closed.id));
         let open = publish_text(&network.nodes[0], "open");
         network.nodes.iter().for_each(|node| node.wait_for_delivery(&open.id));
+        let cursor = network.nodes[1].get("/v1/status").expect_json::<Status>(200).storage.end_cursor;
         network.nodes.iter_mut().for_each(Node::stop);
         network.nodes[0].file_system.remove_all_files();
         network.nodes[0].start();
@@ -90,6 +91,9 @@ fn retry_of_an_update_inside_a_gap_does_not_follow_its_successor() {
         assert_eq!(create_request(node, "open", &query).expect_json::<Receipt>(201), open);
         let last_id = node.publish("last");
         network.nodes[1].wait_for_delivery(&last_id);
-        assert_eq!(network.nodes[1].get("/v1/deliveries?sender=node-0000").read_ids(), [open.id, last_id]);
+        assert_eq!(
+            network.nodes[1].get(&format!("/v1/deliveries?sender=node-0000&after={cursor}")).read_ids(),
+            [last_id]
+        );
     }
 }

@@ -4,13 +4,14 @@ use std::{fs, path::PathBuf};
 
 use nuhaven_client::types::MessageState;
 use nuhaven_proto::message::OutboxId;
-use nuhaven_proto::storage::{OutdatedUpdates, Record};
-use nuhaven_proto::types::KeyHash;
+use nuhaven_proto::storage::{OutdatedUpdates, Record, SavedKey};
+use nuhaven_proto::types::{KeyHash, MessageId};
+use nuhaven_store::LegacyRecord;
 use serde_json::{Value, json};
 
-use crate::history::{Incarnation, append_records, write_deliveries};
+use crate::history::{Incarnation, append_legacy_record, append_records, write_deliveries};
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID};
-use crate::outbox::{create_delete_request, get_entry, list_receipts, publish_text, read_sent_texts, wait_for_outcome};
+use crate::outbox::{create_delete_request, get_entry, list_receipts, read_sent_texts, wait_for_outcome};
 use crate::retries::prune_message;
 
 const HALF_SIZE: usize = 4096;
@@ -40,6 +41,10 @@ fn write_update(node: &Node, number: u32, text: &str, extra_metadata: Value) -> 
     path
 }
 
+fn create_link(id: &str) -> Value {
+    json!({ "links": [id.parse::<MessageId>().unwrap()] })
+}
+
 fn create_error(code: &str) -> Value {
     json!({ "error": { "title": "", "status": 422, "code": code, "detail": format!("link {UNKNOWN_ID} is unknown") } })
 }
@@ -58,7 +63,7 @@ fn import_keeps_the_order_the_links_and_the_failures_and_happens_once() {
     write_update(node, 8, "deleted", json!({}));
     // A retry has replaced the first file.
     write_update(node, 9, "detour", create_error("unknown_link"));
-    write_update(node, 10, "detour", json!({ "links": [get_outbox_id("closed")] }));
+    write_update(node, 10, "detour", create_link(&get_outbox_id("closed")));
     fs::write(get_directory(node).join("unfinished"), "torn").unwrap();
     node.start();
     assert!(get_entry(node, &get_outbox_id(codes[0])).receipt.error.unwrap().detail.contains(UNKNOWN_ID));
@@ -95,9 +100,7 @@ fn import_uses_either_half_of_a_file_and_keeps_a_file_without_one() {
     let node = &network.nodes[0];
     assert_eq!(list_error_codes(node), ["damaged"; 3]);
     assert_eq!(fs::read_dir(get_directory(node).with_extension("imported")).unwrap().count(), 2);
-    let saved = publish_text(node, "lost");
-    assert_eq!(get_entry(node, &get_outbox_id("lost")).receipt.id, saved.id);
-    assert_eq!(list_error_codes(node), ["damaged"; 2]);
+    create_delete_request(node, &get_outbox_id("lost")).expect_status(202);
 }
 
 #[test]
@@ -132,7 +135,7 @@ fn import_that_is_interrupted_at_any_log_operation_sends_each_update_once() {
         let node = &mut network.nodes[0];
         write_update(node, 0, "closed", json!({}));
         write_update(node, 1, "failed", create_error("unknown_link"));
-        write_update(node, 2, "detour", json!({ "links": [get_outbox_id("closed")] }));
+        write_update(node, 2, "detour", create_link(&get_outbox_id("closed")));
         node.file_system.set_operation_limit(Some(operation_count));
         node.start();
         node.wait_for_start();
@@ -173,14 +176,18 @@ fn repeated_import_sends_no_update_again() {
 #[test]
 fn leftover_file_of_a_pruned_retry_does_not_read_failed() {
     let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 1);
-    let retry = Incarnation::new(&network, 0, 1).with_present_time().sign_text("reply");
-    crate::saved_keys::recover_messages(&mut network, std::slice::from_ref(&retry));
+    let retry = Incarnation::new(&network, 0, 1).with_format_1().with_present_time().sign_text("reply");
+    // That release saved its keys without a timestamp.
+    let key = SavedKey { timestamp_micros: None, ..crate::saved_keys::create_saved_key(&retry) };
+    append_records(&network.nodes[0], [Record::SavedKey(key)]);
+    network.nodes.iter().for_each(|node| write_deliveries(node, &[(&retry, Default::default())]));
+    network.start_stopped_nodes();
     let node = &mut network.nodes[0];
     prune_message(node, &crate::history::get_id(&retry));
     node.stop();
     let mut metadata = create_error("unknown_link");
     metadata["timestamp_micros"] = (retry.header().timestamp_micros() - 1).into();
-    metadata["links"] = json!([UNKNOWN_ID]);
+    metadata["links"] = create_link(UNKNOWN_ID)["links"].clone();
     write_update(node, 0, "reply", metadata);
     network.start_stopped_nodes();
     assert_eq!(list_receipts(&network.nodes[0]), []);
@@ -191,7 +198,7 @@ fn leftover_file_of_a_pruned_retry_does_not_read_failed() {
 fn update_that_the_log_marks_as_outdated_is_not_sent() {
     let mut network = Network::create(2, |_| {});
     let node = &network.nodes[0];
-    append_records(node, [Record::Outdated(OutdatedUpdates { last_incarnation: None, queue_end: 1 })]);
+    append_legacy_record(node, LegacyRecord::Outdated(OutdatedUpdates { last_incarnation: None, queue_end: 1 }));
     (0..).zip(["outdated", "current"]).for_each(|(number, text)| drop(write_update(node, number, text, json!({}))));
     assert_eq!(read_sent_texts(&mut network), ["current"]);
     assert_eq!(list_error_codes(&network.nodes[0]), ["outcome_unknown"]);

@@ -4,7 +4,7 @@ use std::{thread, time::Duration};
 
 use nuhaven_client::types::{Delivery, MessageState, Receipt};
 
-use crate::network::{Network, Node, RequestExt, UNKNOWN_ID};
+use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, wait_until};
 use crate::outbox::{create_request, get_entry, list_receipts, publish_text, wait_for_outcome};
 
 #[test]
@@ -57,19 +57,19 @@ fn link_that_no_member_knows_is_refused_long_before_the_timeout() {
 }
 
 /// Returns the outcome of a queued reply to a retained update, which is pruned before the node can sign the reply.
-fn reply_to_update_that_is_pruned_later(get_link: fn(&Receipt) -> &str, is_restarted: bool) -> Option<String> {
-    let mut network = Network::start(2, |node| node.config.retention.max_size_mib = 16);
-    let cited = publish_text(&network.nodes[0], "closed");
-    (0..64).for_each(|_| drop(network.nodes[0].publish([1; 65_536])));
+fn reply_to_update_that_is_pruned_later(is_own: bool, is_restarted: bool) -> Option<String> {
+    let mut network = Network::start(2, |node| node.config.retention.max_size_mib = 4);
+    let cited = publish_text(&network.nodes[usize::from(!is_own)], "closed");
+    let link = if is_own { &cited.outbox_id } else { &cited.id };
+    (0..32).for_each(|_| drop(network.nodes[0].publish([1; 65_536])));
     network.nodes.iter_mut().for_each(Node::stop);
     let node = &mut network.nodes[0];
     node.start();
-    let reply_id = create_request(node, "detour", &format!("link={}", get_link(&cited))).expect_json::<Receipt>(202).id;
+    let reply_id = create_request(node, "detour", &format!("link={link}")).expect_json::<Receipt>(202).id;
     node.stop();
     node.config.retention.max_size_mib = 1;
     node.start();
-    // The response for a pruned message is 503 during a recovery.
-    node.wait_for_status(&format!("/v1/messages/{}", cited.id), 503);
+    wait_until("pruning", || node.get(&format!("/v1/messages/{}", cited.id)).send().unwrap().status() != 200);
     if is_restarted {
         node.stop();
         node.start();
@@ -83,8 +83,8 @@ fn reply_to_update_that_is_pruned_later(get_link: fn(&Receipt) -> &str, is_resta
 
 #[test]
 fn queued_reply_cites_an_update_that_is_pruned_after_the_reply_is_accepted() {
-    for is_restarted in [false, true] {
-        assert_eq!(reply_to_update_that_is_pruned_later(|cited| &cited.outbox_id, is_restarted), None);
-        assert_eq!(reply_to_update_that_is_pruned_later(|cited| &cited.id, is_restarted), None);
+    for (is_own, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let outcome = reply_to_update_that_is_pruned_later(is_own, is_restarted);
+        assert_eq!(outcome, None, "is_own {is_own}, is_restarted {is_restarted}");
     }
 }

@@ -226,7 +226,7 @@ fn failed_queued_update_is_a_problem_until_it_is_deleted() {
 #[test]
 fn failed_queued_update_is_removed_after_a_retry_whose_client_disconnects() {
     let mut network = start_recovering_node();
-    let receipt: Receipt = create_request(&network.nodes[0], "reply", &format!("link={UNKNOWN_ID}")).expect_json(202);
+    create_request(&network.nodes[0], "reply", &format!("link={UNKNOWN_ID}")).expect_status(202);
     create_request(&network.nodes[0], "other", &format!("link={UNKNOWN_ID}")).expect_status(202);
     network.start_stopped_nodes();
     let wait_for_failed_count = |node: &Node, expected_count: usize| {
@@ -246,7 +246,7 @@ fn failed_queued_update_is_removed_after_a_retry_whose_client_disconnects() {
     // Lets the server detect the disconnection before the outcome arrives.
     std::thread::sleep(Duration::from_millis(300));
     drop(sync_guard);
-    wait_until("state saved", || get_entry(node, &receipt.outbox_id).receipt.state == MessageState::Saved);
+    wait_until("the delivery of the retry", || read_texts(node) == ["reply"]);
     wait_for_failed_count(node, 1);
     assert_eq!(list_receipts(node).len(), 1);
 }

@@ -1,21 +1,23 @@
 //! Unsaved updates whose records are damaged or unreadable.
 
+use std::{thread, time::Duration};
+
 use nuhaven_client::types::{MessageState, Receipt};
 
 use crate::history::{damage_bytes, find_bytes};
-use crate::network::{Network, RequestExt};
+use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::{
-    create_delete_request, create_request, get_entry, list_receipts, publish_text, read_sent_texts,
-    start_recovering_node, wait_for_outcome,
+    create_delete_request, create_request, get_entry, list_receipts, publish_text, read_sent_texts, wait_for_outcome,
 };
 
 /// Node 0 is stopped, and has the updates "closed" and "open" in `state`. Only the payload of the first has the bytes
 /// "closed", in sectors of its own. Returns their outbox ids.
 fn create_unsaved_updates(state: MessageState) -> (Network, [String; 2]) {
-    let mut network = start_recovering_node();
+    let mut network = Network::create(10, |_| {});
+    network.nodes[0].start();
     if state == MessageState::Pending {
         network.start_stopped_nodes();
-        network.nodes[1].stop();
+        network.nodes[1..].iter_mut().for_each(Node::stop);
     }
     let ids = ["closed", "open"].map(|text| {
         let request = create_request(&network.nodes[0], text, "timeout_ms=0").body(format!("{text:^20000}"));
@@ -23,6 +25,9 @@ fn create_unsaved_updates(state: MessageState) -> (Network, [String; 2]) {
         assert_eq!(receipt.state, state);
         receipt.outbox_id
     });
+    // The node writes the second copy after 2 s.
+    thread::sleep(Duration::from_secs(3));
+    wait_until("a second copy", || find_bytes(&network.nodes[0], b"closed").len() > 1);
     network.nodes[0].stop();
     (network, ids)
 }

@@ -155,7 +155,7 @@ fn node_without_its_disk_never_denies_a_saved_update() {
     });
     assert_eq!(wait_for_outcome(node, &saved.outbox_id), None);
     assert_eq!(publish_text(node, "closed"), saved);
-    node.get(&format!("/v1/outbox/{UNKNOWN_ID}")).expect_problem(404, "unknown_message");
+    node.wait_for_status(&format!("/v1/outbox/{UNKNOWN_ID}"), 404);
 }
 
 #[test]

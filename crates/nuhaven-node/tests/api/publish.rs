@@ -7,12 +7,12 @@ use flate2::Compression;
 use flate2::read::{GzEncoder, ZlibEncoder};
 use nuhaven_client::types::{Delivery, MessageState, Problem, Receipt, Status};
 use nuhaven_proto::roster::Quota;
-use nuhaven_proto::storage::DeliveryNotes;
 use reqwest::Method;
 use reqwest::blocking::Body;
 
-use crate::history::{Incarnation, get_id, write_deliveries};
+use crate::history::{Incarnation, get_id};
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, wait_until};
+use crate::saved_keys::append_saved_update;
 
 #[test]
 fn reply_is_delivered_everywhere_after_its_link_with_the_same_bytes() {
@@ -87,7 +87,8 @@ fn idempotency_key_returns_the_same_message_after_power_loss() {
 fn retry_succeeds_after_its_link_is_pruned() {
     let network = Network::start(2, |node| node.config.retention.max_size_mib = 4);
     let node = &network.nodes[0];
-    let link = node.publish("old");
+    let link = network.nodes[1].publish("old");
+    node.wait_for_delivery(&link);
     (0..16).for_each(|_| drop(node.publish([0; 60_000])));
     let publish = |key| node.post(&format!("/v1/messages?link={link}")).header("idempotency-key", key);
     let receipt: Receipt = publish("first").expect_json(201);
@@ -239,8 +240,8 @@ fn idempotency_keys_belong_to_one_token_and_survive_a_new_secret() {
 #[test]
 fn stored_key_without_a_token_answers_retries() {
     let mut network = Network::create(2, |_| {});
-    let message = Incarnation::new(&network, 0, 1).with_present_time().sign_text("closure-17");
-    write_deliveries(&network.nodes[0], &[(&message, DeliveryNotes::default())]);
+    let message = Incarnation::new(&network, 0, 1).with_format_1().with_present_time().sign_text("closure-17");
+    append_saved_update(&network.nodes[0], &message);
     network.start_stopped_nodes();
     let retry = || network.nodes[0].post("/v1/messages").header("idempotency-key", "closure-17");
     assert_eq!(retry().body("closure-17").expect_json::<Receipt>(201).id, get_id(&message));

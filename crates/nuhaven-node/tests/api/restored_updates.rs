@@ -1,4 +1,4 @@
-//! Updates whose history this node has lost, has pruned or never gets.
+//! Updates that a log of an earlier release has left unsaved, or that too few members hold.
 
 use std::time::Duration;
 
@@ -7,9 +7,12 @@ use nuhaven_node::files::read_roster;
 use nuhaven_proto::message::Content;
 use nuhaven_proto::storage::{Origin, Record};
 use nuhaven_proto::types::{KeyHash, Votes};
+use nuhaven_store::LegacyRecord;
 
 use crate::aliases::create_plain;
-use crate::history::{Incarnation, append_records, find_bytes, get_id, write_deliveries};
+use crate::history::{
+    Incarnation, append_legacy_record, append_pending_update, append_records, find_bytes, get_id, write_deliveries,
+};
 use crate::network::{Network, RequestExt, wait_until};
 use crate::outbox::{get_entry, read_messages};
 
@@ -17,8 +20,8 @@ use crate::outbox::{get_entry, read_messages};
 /// lower number. Returns whether the pending one is sent.
 fn sends_overtaken_update(incarnation: u32, first_holder: usize) -> bool {
     let mut network = Network::create(4, |_| {});
-    let pending = Incarnation::new(&network, 0, incarnation).sign_text("closed");
-    append_records(&network.nodes[0], [Record::Incarnation(pending.header().slot().seq), Record::Message(&pending)]);
+    let pending = Incarnation::new(&network, 0, incarnation).with_format_1().sign_text("closed");
+    append_pending_update(&network.nodes[0], &pending);
     let newer = Incarnation::new(&network, 0, 2).sign_text("open");
     network.nodes[first_holder..].iter().for_each(|node| write_deliveries(node, &[create_plain(&newer)]));
     network.start_stopped_nodes();
@@ -71,13 +74,10 @@ fn sender_waits_for_a_stranded_update_whose_sector_is_unreadable() {
 
 /// Only node 0 holds two saved updates, which it signed an hour apart under a lower age limit. The first has the key
 /// "level", and the second `second_key`. Returns the payloads at node 1 after a further update.
-fn spread_stranded_updates(second_key: &str, has_first_roster: bool) -> Vec<String> {
+fn spread_stranded_updates(second_key: &str) -> Vec<String> {
     let mut network = Network::create(10, |_| {});
     let roster = read_roster(&network.nodes[0].config.roster_file).unwrap();
-    // The sender needs roster version 1 to verify that its present key has signed the updates.
-    if has_first_roster {
-        append_records(&network.nodes[0], [Record::Roster(&roster.encode())]);
-    }
+    append_records(&network.nodes[0], [Record::Roster(&roster.encode())]);
     let mut sender = Incarnation::new(&network, 0, 1);
     for (age_hours, key, text) in [(1, "level", "level 1"), (0, second_key, "level 2")] {
         sender.draft.timestamp_micros = crate::saved_keys::compute_timestamp_micros(Duration::from_hours(age_hours));
@@ -96,14 +96,9 @@ fn spread_stranded_updates(second_key: &str, has_first_roster: bool) -> Vec<Stri
 }
 
 #[test]
-fn second_stranded_update_with_one_key_spreads() {
-    assert_eq!(spread_stranded_updates("level", true), ["level 1", "level 2", "last"]);
-}
-
-#[test]
-fn stranded_updates_spread_if_the_log_lacks_their_roster_version() {
+fn stranded_updates_spread_whatever_their_keys() {
     for second_key in ["other", "level"] {
-        assert_eq!(spread_stranded_updates(second_key, false), ["level 1", "level 2", "last"], "key {second_key}");
+        assert_eq!(spread_stranded_updates(second_key), ["level 1", "level 2", "last"], "second_key {second_key}");
     }
 }
 
@@ -120,16 +115,13 @@ fn count_records_after_newer_message(network: &mut Network) -> usize {
 #[test]
 fn forged_message_of_which_only_a_vote_remains_is_not_taken_for_an_update() {
     let mut network = Network::create(5, |_| {});
-    let forged = Incarnation::new(&network, 0, 1).sign_text("forged");
+    let forged = Incarnation::new(&network, 0, 1).with_format_1().sign_text("forged");
     let reference = forged.header().reference();
-    let records = [
-        Record::Origin(reference, Origin::Peer),
-        Record::Message(&forged),
-        Record::Votes(reference, Votes::READY),
-        Record::Incarnation(Incarnation::new(&network, 0, 2).draft.slot.seq),
-        Record::Discard(reference),
-    ];
-    append_records(&network.nodes[0], records);
+    let node = &network.nodes[0];
+    append_legacy_record(node, LegacyRecord::Origin(reference, Origin::Peer));
+    append_records(node, [Record::Message(&forged), Record::Votes(reference, Votes::READY)]);
+    append_legacy_record(node, LegacyRecord::Incarnation(Incarnation::new(&network, 0, 2).draft.slot.seq));
+    append_records(node, [Record::Discard(reference)]);
     for peer in &network.nodes[1..4] {
         append_records(peer, [Record::Message(&forged), Record::Votes(reference, Votes::ECHO)]);
     }
@@ -139,18 +131,18 @@ fn forged_message_of_which_only_a_vote_remains_is_not_taken_for_an_update() {
 #[test]
 fn pending_update_of_a_backup_is_not_sent_after_newer_ones() {
     let mut network = Network::create(4, |_| {});
-    let pending = Incarnation::new(&network, 0, 1).sign_text("closed");
-    append_records(&network.nodes[0], [Record::Incarnation(pending.header().slot().seq), Record::Message(&pending)]);
+    let pending = Incarnation::new(&network, 0, 1).with_format_1().sign_text("closed");
+    append_pending_update(&network.nodes[0], &pending);
     assert_eq!(count_records_after_newer_message(&mut network), 2);
 }
 
 #[test]
 fn reply_to_a_lost_update_blocks_no_later_one() {
     let mut network = Network::create(4, |_| {});
-    let mut sender = Incarnation::new(&network, 0, 1);
+    let mut sender = Incarnation::new(&network, 0, 1).with_format_1();
     let lost = sender.sign_text("closed");
     let reply = sender.sign_reply("reply", &[&lost]);
-    append_records(&network.nodes[0], [Record::Incarnation(lost.header().slot().seq), Record::Message(&reply)]);
+    append_pending_update(&network.nodes[0], &reply);
     network.start_stopped_nodes();
     let later_id = network.nodes[0].publish("later");
     assert_eq!(network.nodes[0].get("/v1/deliveries").read_ids(), [later_id]);

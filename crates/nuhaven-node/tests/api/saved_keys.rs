@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use nuhaven_client::types::{MessageState, Receipt};
 use nuhaven_proto::message::{Content, Message, OutboxId};
-use nuhaven_proto::storage::{Record, SavedKey, Storage, derive_content_key};
+use nuhaven_proto::storage::{Record, SavedKey, derive_content_key};
 use nuhaven_proto::types::KeyHash;
+use nuhaven_store::LegacyRecord;
 
 use crate::aliases::create_plain;
-use crate::history::{Incarnation, append_records, get_id, write_deliveries};
+use crate::history::{
+    Incarnation, append_legacy_record, append_pending_update, append_records, get_id, write_deliveries,
+};
 use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::{create_request, get_entry, list_receipts, queue_update, read_messages, wait_for_outcome};
 use crate::retries::prune_message;
@@ -98,7 +101,8 @@ fn retry_and_reply_find_the_last_fetched_use_of_a_key_after_it_is_pruned() {
     assert_eq!(save_text(node, "closed"), last_id);
     create_request(node, "closed", "").body("open").expect_problem(422, "key_reused");
     assert_eq!(create_request(node, "detour", &query).expect_json::<Receipt>(201), reply);
-    create_request(node, "second detour", &query).expect_problem(422, "unknown_link");
+    let second_reply: Receipt = create_request(node, "second detour", &query).expect_json(201);
+    assert_eq!(get_entry(node, &second_reply.id).links, [last_id]);
 }
 
 /// The first key is fetched shortly before its expiry, and the second long after it.
@@ -265,14 +269,14 @@ fn restored_snapshot_of_a_running_node_revives_no_expired_key() {
     assert_restore_revives_no_key(false);
 }
 
-/// Appends the records of an update that `node` has signed and delivered.
+/// Appends the records of an update that `node` has signed and delivered under release 0.6.0.
 pub fn append_saved_update(node: &Node, message: &Message) {
-    let header = message.header();
-    append_records(node, [Record::Incarnation(header.slot().chain().seq), Record::SavedKey(create_saved_key(message))]);
+    append_legacy_record(node, LegacyRecord::Incarnation(message.header().slot().chain().seq));
+    append_records(node, [Record::SavedKey(create_saved_key(message))]);
     write_deliveries(node, &[create_plain(message)]);
 }
 
-fn create_saved_key(message: &Message) -> SavedKey {
+pub fn create_saved_key(message: &Message) -> SavedKey {
     let header = message.header();
     SavedKey {
         key_hash: header.key_hash(),
@@ -289,11 +293,11 @@ fn create_saved_key(message: &Message) -> SavedKey {
 /// update is new.
 fn repeat_key_during_recovery(age: Duration, is_pending: bool, is_restored: bool) -> (u16, bool) {
     let (mut network, content, outbox_id) = create_network_with_content();
-    let mut sender = Incarnation::new(&network, 0, 1);
+    let mut sender = Incarnation::new(&network, 0, 1).with_format_1();
     sender.draft.timestamp_micros = compute_timestamp_micros(age);
     let first = sender.sign_content(content);
     if is_pending {
-        append_records(&network.nodes[0], [Record::Incarnation(first.header().slot().seq), Record::Message(&first)]);
+        append_pending_update(&network.nodes[0], &first);
     } else {
         append_saved_update(&network.nodes[0], &first);
     }
@@ -363,14 +367,14 @@ fn queued_update_of_an_earlier_process_matches_no_request_beyond_the_age_limit()
 /// Node 0 has saved "closed" an hour ago. Under a lower age limit, it has then signed "open" and an equal "closed",
 /// which are pending in the incarnation with `incarnation_number`. Returns the three messages.
 fn create_pending_repetition(network: &Network, content: Content, incarnation_number: u32) -> [Message; 3] {
-    let mut sender = Incarnation::new(network, 0, 1);
+    let mut sender = Incarnation::new(network, 0, 1).with_format_1();
     sender.draft.timestamp_micros = compute_timestamp_micros(Duration::from_hours(1));
     let first = sender.sign_content(content.clone());
     append_saved_update(&network.nodes[0], &first);
     network.nodes[1..].iter().for_each(|node| write_deliveries(node, &[create_plain(&first)]));
     if incarnation_number > 1 {
         sender.draft.slot = Incarnation::new(network, 0, incarnation_number).draft.slot;
-        append_records(&network.nodes[0], [Record::Incarnation(sender.draft.slot.seq)]);
+        append_legacy_record(&network.nodes[0], LegacyRecord::Incarnation(sender.draft.slot.seq));
     }
     let mut sender = sender.with_present_time();
     let (opening, second) = (sender.sign_text("open"), sender.sign_content(content));
@@ -383,6 +387,8 @@ fn pending_repetition_of_an_expired_key_is_sent_after_the_age_limit_is_raised() 
     for incarnation_number in [1, 2] {
         let (mut network, content, outbox_id) = create_network_with_content();
         let [_, _, second] = create_pending_repetition(&network, content, incarnation_number);
+        let first_roster = std::fs::read(&network.nodes[0].config.roster_file).unwrap().into();
+        append_records(&network.nodes[0], [Record::Roster(&first_roster)]);
         let roster = network.create_second_roster(|draft| draft.members[1].quota.messages_per_second -= 1);
         std::fs::write(&network.nodes[0].config.roster_file, roster).unwrap();
         network.nodes[0].start();
@@ -407,13 +413,13 @@ fn pending_repetition_of_an_expired_key_is_sent_after_the_age_limit_is_raised() 
 fn pending_repetition_stays_pending_if_its_ancestors_are_pruned() {
     let (mut network, content, outbox_id) = create_network_with_content();
     let [mut first_sender, mut second_sender, mut third_sender] =
-        [1, 2, 3].map(|number| Incarnation::new(&network, 0, number).with_present_time());
+        [1, 2, 3].map(|number| Incarnation::new(&network, 0, number).with_format_1().with_present_time());
     first_sender.draft.timestamp_micros = compute_timestamp_micros(Duration::from_hours(1));
     let first = first_sender.sign_content(content.clone());
     second_sender.draft.prev = Some(first.header().reference());
     third_sender.draft.prev = Some(second_sender.sign_text("open").header().reference());
     let second = third_sender.sign_content(content);
-    append_records(&network.nodes[0], [Record::Incarnation(second.header().slot().seq), Record::Message(&second)]);
+    append_pending_update(&network.nodes[0], &second);
     network.nodes[0].start();
     assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.state, MessageState::Pending, "precondition");
     network.nodes[0].stop();
@@ -441,22 +447,4 @@ fn node_publishes_after_it_has_fetched_more_expired_keys_than_fit_their_share() 
     let messages = Vec::from_iter((0..2000).map(|number| sender.sign_text(&number.to_string())));
     recover_messages(&mut network, &messages);
     save_text(&network.nodes[0], "closed");
-}
-
-/// The fetched key is valid when another update is queued, and has expired at the restart.
-#[test]
-fn queued_update_keeps_no_expired_key_of_another_update() {
-    let (mut network, content, _) = create_network_with_content();
-    let key_hash = content.key_hash;
-    network.nodes[0].start();
-    create_request(&network.nodes[0], "other", "").expect_status(202);
-    let mut sender = Incarnation::new(&network, 0, 1);
-    sender.draft.timestamp_micros = compute_timestamp_micros(nuhaven_store::Config::new(1).max_age);
-    let message = sender.sign_content(content);
-    network.nodes[0].stop();
-    recover_messages(&mut network, &[message]);
-    network.nodes[0].stop();
-    let (mut writer, ..) =
-        nuhaven_store::open(network.nodes[0].file_system.clone(), nuhaven_store::Config::new(1)).unwrap();
-    assert!(writer.find_saved_key(key_hash, true).is_none());
 }

@@ -191,6 +191,23 @@ impl Publisher {
         }
     }
 
+    /// Removes the queued updates that repeat one which this node has fetched. Its key may expire before the fence.
+    pub(super) fn merge_fetched_updates(&mut self, context: &mut Context<'_>) {
+        for key_hash in std::mem::take(&mut self.fetched_keys) {
+            let queued = self.outbox.iter_by_key(key_hash).filter(|(_, update)| update.failure.is_none());
+            let Some((number, mut request)) =
+                queued.filter_map(|(number, update)| Some((number, update.request()?.clone()))).next_back()
+            else {
+                continue;
+            };
+            self.resolve_links(context.log, context.recorded, &mut request.links);
+            // A conflict is not final, because a later use of the key may follow.
+            if let Ok(Some(same)) = self.find_same_update(context.log, &request, Some(number)) {
+                self.merge_update(context, number, same);
+            }
+        }
+    }
+
     /// Removes the queued update `number`, which repeats `same`.
     fn merge_update(&mut self, context: &mut Context<'_>, number: Number, same: SameUpdate) {
         let outbox_id = self.outbox.get(number).outbox_id();

@@ -102,6 +102,9 @@ impl Publisher {
                         return Ok(Some(SameUpdate::InOutbox(number)));
                     }
                     UpdateState::Failed(_) | UpdateState::Saved => {}
+                    _ if own_number.is_none() && self.may_be_expired(log, update, request) => {
+                        return Err(PublishError::HistoryUnknown);
+                    }
                     _ if is_same(update) => return Ok(Some(SameUpdate::InOutbox(number))),
                     _ => conflict = Some(update.reference().map_or(update.outbox_id().to_id(), |original| original.id)),
                 }
@@ -137,8 +140,7 @@ impl Publisher {
     /// The log expires a key on its own clock. That clock has not counted the time before a key was fetched, nor the time
     /// in which another data directory was in use, so those keys also expire by their timestamps.
     fn is_expired(&self, log: &mut Log, key: &SavedKey, request: &Request) -> Result<bool, PublishError> {
-        let micros = request.first_attempt_micros.unwrap_or(u64::MAX).min(request.timestamp_micros);
-        if !key.is_expired_at(micros, log.storage.get_max_age_micros()) {
+        if !key.is_expired_at(get_first_attempt_micros(request), log.storage.get_max_age_micros()) {
             Ok(false)
         } else if !key.is_from_client || Some(key.reference.slot.seq) <= self.state.restored_through {
             Ok(true)
@@ -149,8 +151,15 @@ impl Publisher {
         }
     }
 
+    /// Until the fence, an unsaved update may be from a backup, and may have been saved an age limit before `request`.
+    fn may_be_expired(&self, log: &mut Log, update: &Update, request: &Request) -> bool {
+        let age_micros = get_first_attempt_micros(request).saturating_sub(update.timestamp_micros());
+        self.tip.is_none() && update.accepted_at.is_none() && age_micros > log.storage.get_max_age_micros()
+    }
+
     fn find_saved_key(&self, log: &mut Log, key_hash: KeyHash) -> Option<SavedKey> {
-        log.storage.find_saved_key(key_hash).or_else(|| {
+        let key = log.storage.find_saved_key(key_hash);
+        key.map(|key| find_later_use(log, &key).unwrap_or(key)).or_else(|| {
             // In log formats 1 and 2, a key lasts as long as its message.
             let reference = log.storage.find_by_key(self.member_id, key_hash)?;
             let message =
@@ -199,9 +208,37 @@ pub fn save_key(log: &mut Log, unix_micros: u64, header: &Header, is_from_client
     // In format 1 an update can have several ids, and clients see the first.
     let is_copy =
         header.is_format_1() && log.storage.find_saved_key(key.key_hash).is_some_and(|first| !key.supersedes(&first));
-    if !is_copy {
-        log.append(Record::SavedKey(key));
+    if is_copy {
+        return;
     }
+    log.append(Record::SavedKey(key));
+    if !is_from_client && log.storage.find_saved_key(key.key_hash).is_some_and(|first| first.is_from_client) {
+        log.append(Record::SavedKey(SavedKey { key_hash: derive_later_use_key(key.key_hash), ..key }));
+    }
+}
+
+/// The log prefers a client's key to a fetched one, which a thief may have signed. After a restore, it can therefore hide a
+/// use of the key that followed its expiry.
+fn find_later_use(log: &mut Log, key: &SavedKey) -> Option<SavedKey> {
+    let later = log.storage.find_saved_key(derive_later_use_key(key.key_hash))?;
+    let is_later = key.is_expired_at(later.timestamp_micros?, log.storage.get_max_age_micros());
+    is_later.then_some(SavedKey { key_hash: key.key_hash, ..later })
+}
+
+fn derive_later_use_key(key_hash: KeyHash) -> KeyHash {
+    derive_content_key(blake3::derive_key("nuhaven 1 later use of a key", &key_hash.0))
+}
+
+fn get_first_attempt_micros(request: &Request) -> u64 {
+    request.first_attempt_micros.unwrap_or(u64::MAX).min(request.timestamp_micros)
+}
+
+/// Returns the saved update of which `header`, in message format 1, is another copy.
+pub fn find_first_copy(log: &mut Log, header: &Header) -> Option<MessageRef> {
+    let (first, copy) = (log.storage.find_saved_key(header.key_hash())?, create_saved_key(header, true));
+    // Before log format 5, a key has no timestamp.
+    let copy = SavedKey { timestamp_micros: first.timestamp_micros.and(copy.timestamp_micros), ..copy };
+    (first.content_key == copy.content_key && !copy.supersedes(&first)).then_some(first.reference)
 }
 
 /// Makes `outbox_id` lead to `original`, which an equivalent request with another outbox id has published.

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::api::{FailureCause, ImportedUpdate};
+use super::api::{FailureCause, ImportedUpdate, PublishError};
+use super::keys::find_first_copy;
 use super::outbox::{Body, Outbox, Update};
 use super::requests::split_request;
 use super::{Context, Publisher};
 use crate::durability::Log;
 use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
 use crate::storage::{Origin, Record, Recovered, SavedKey, derive_replacement_key, to_displaced_reference};
-use crate::types::{MemberId, MessageId, MessageRef};
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
 impl Publisher {
     /// Adds an update of the `outbox` directory, unless an interrupted import has added it.
@@ -20,8 +21,12 @@ impl Publisher {
         self.resolve_links(context.log, context.recorded, &mut request.links);
         let is_imported = |(_, update): (_, &Update)| update.request().is_some() && update.outbox_id() == outbox_id;
         // A crash can have kept the file of a failed update that was published again.
-        let is_obsolete =
-            failure.is_some() && matches!(self.find_same_update(context.log, &request, None), Ok(Some(_)));
+        let is_obsolete = match (failure, self.find_same_update(context.log, &request, None)) {
+            (Some(_), Ok(Some(_))) => true,
+            // The key was unused at that failure, so its present use is the retry, with other links.
+            (Some(FailureCause::UnknownLink(_)), Err(PublishError::KeyReused(_))) => true,
+            _ => false,
+        };
         if !is_obsolete && !self.outbox.iter_by_key(request.key_hash).any(is_imported) {
             let mut update = Update::new(Body::Unsigned(request), true);
             update.failure = failure;
@@ -68,7 +73,8 @@ pub fn import_updates(log: &mut Log, outbox: &mut Outbox, member_id: MemberId, r
     references.extend(recovered.unread_messages.iter().copied().filter(is_from_client));
     references.sort_unstable();
     references.dedup();
-    let last_outdated = recovered.outdated_updates.and_then(|outdated| outdated.last_incarnation);
+    let last_outdated = find_last_outdated(member_id, recovered);
+    let prev_ids = BTreeSet::from_iter(headers.values().filter_map(|header| Some(header.prev()?.id)));
     // Those releases signed an update again, and its last copy belongs to the chain that they were sending.
     let last_copies = BTreeMap::from_iter(headers.values().map(|&header| (header.key_hash(), header)));
     for reference in references {
@@ -76,7 +82,14 @@ pub fn import_updates(log: &mut Log, outbox: &mut Outbox, member_id: MemberId, r
         let mut failure = unsaved.and_then(|unsaved| unsaved.failure);
         let body = match headers.get(&reference) {
             Some(header) if is_replaced(header, last_copies[&header.key_hash()]) => continue,
-            Some(&header) => Body::Signed(header.clone()),
+            Some(&header) => {
+                // A member that has pruned the first copy would record this one too. A successor needs it all the same.
+                if let Some(first) = find_first_copy(log, header).filter(|_| !prev_ids.contains(&reference.id)) {
+                    log.append(Record::SavedKey(SavedKey::from_replacement(reference.id, first)));
+                    continue;
+                }
+                Body::Signed(header.clone())
+            }
             None => {
                 let key_hash =
                     unsaved.map(|unsaved| unsaved.key_hash).or(recovered.damaged_keys.get(&reference.id).copied());
@@ -95,6 +108,23 @@ pub fn import_updates(log: &mut Log, outbox: &mut Outbox, member_id: MemberId, r
             outbox.insert(log, update, message.map(|message| message.payload()).as_deref());
         }
     }
+}
+
+/// Returns the last incarnation whose pending updates another data directory has overtaken. Log formats 1 to 3 do not
+/// record it, so their last incarnation is that unless it follows every delivered one.
+fn find_last_outdated(member_id: MemberId, recovered: &Recovered) -> Option<Seq> {
+    if let Some(outdated) = recovered.outdated_updates {
+        return outdated.last_incarnation;
+    }
+    let opened = Slot { sender: member_id, seq: recovered.last_incarnation? };
+    let first = recovered.messages.iter().find(|header| header.slot() == opened);
+    // A copy that was signed at a roster change skips its original.
+    let is_skipped = |chain: Slot| {
+        chain.seq.roster_version() == opened.seq.roster_version()
+            && first.is_some_and(|first| first.prev().map(|prev| prev.slot) < Some(chain))
+    };
+    let mut delivered = recovered.frontier.chains_of(member_id).map(|chain| chain.last.chain());
+    delivered.any(|chain| chain > opened || is_skipped(chain)).then_some(opened.seq)
 }
 
 fn is_replaced(header: &Header, last_copy: &Header) -> bool {

@@ -24,7 +24,7 @@ mod send_window;
 mod signing;
 mod state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use api::{FailureCause, PublishError, UpdateState, UpdateStatus};
@@ -50,7 +50,7 @@ use crate::roster::RosterHistory;
 use crate::sample::Samples;
 use crate::stability::Stability;
 use crate::storage::{Gap, Record, Recovered};
-use crate::types::{MemberId, MessageId, MessageRef, Now, Seq, Slot};
+use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
 
 pub const MAX_OUTBOX_MESSAGES: usize = 16_384;
 const MAX_OUTBOX_BYTES: usize = 128 << 20;
@@ -106,6 +106,8 @@ pub struct Publisher {
     /// The result of the last `Prepare` of this process.
     tip: Option<Option<MessageRef>>,
     is_history_known: bool,
+    /// The keys of updates in the outbox with which another data directory may have saved an update.
+    fetched_keys: BTreeSet<KeyHash>,
 
     /// Whether the members have reported the base since the start, the last roster change and the last stall.
     is_base_confirmed: bool,
@@ -152,6 +154,7 @@ impl Publisher {
             is_fence_requested: false,
             tip: None,
             is_history_known: false,
+            fetched_keys: BTreeSet::new(),
             is_base_confirmed: false,
             queried_slots: Vec::new(),
             queried_at: now,
@@ -186,6 +189,7 @@ impl Publisher {
         if recovered.last_incarnation.is_some() || !recovered.origins.is_empty() {
             log.append(Record::LegacyOutboxImported);
         }
+        self.fetched_keys = self.outbox.iter().map(|(_, update)| update.outbox_id().key_hash).collect();
         self.restored_term = self.state.prepare.map_or(0, |prepare| prepare.request.term);
         let own_headers = recovered.messages.iter().filter(|header| header.slot().sender == self.member_id);
         let carriers = own_headers.clone().filter(|header| header.is_carrier());
@@ -312,7 +316,10 @@ impl Publisher {
             Some(number) => self.save_update(context, number),
             None if Some(origin.slot.seq) <= self.state.base.update.map(|update| update.slot.seq)
                 && header.is_carrier() => {}
-            None => keys::save_key(context.log, context.now.unix_micros, header, false),
+            None => {
+                keys::save_key(context.log, context.now.unix_micros, header, false);
+                self.fetched_keys.extend(self.outbox.iter_by_key(header.key_hash()).next().map(|_| header.key_hash()));
+            }
         }
         if let Some((_, gap_micros)) = self.state.open_gap.take_if(|(last, _)| origin.slot.seq > *last) {
             self.state.gap_horizon_micros =

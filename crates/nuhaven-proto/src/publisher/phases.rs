@@ -69,6 +69,7 @@ impl Publisher {
             // A longer interval was a pause.
             self.voting_time += elapsed.min(Duration::from_secs(1));
         }
+        self.merge_fetched_updates(context);
         if context.is_recovering || self.check_signing_key(context.rosters, context.evidence).is_err() {
             return;
         }

@@ -44,7 +44,16 @@ impl Publisher {
         let unknown_link = self.resolve_links(context.log, context.recorded, &mut request.links);
         Ok(match self.find_same_update(context.log, &request, None)? {
             Some(SameUpdate::InOutbox(number)) => Checked::Repeated(self.get_status(number)),
-            Some(SameUpdate::InLog(key)) => Checked::Repeated(self.to_key_status(context.log, context.recorded, &key)),
+            Some(SameUpdate::InLog(key)) => {
+                let mut status = self.to_key_status(context.log, context.recorded, &key);
+                // The request has what the log lacks for the outbox id of a pruned update of message format 1.
+                if status.outbox_id == OutboxId::from_key(key.key_hash) {
+                    let Request { payload_hash, content_type, attributes, .. } = &*request;
+                    let digest = compute_request_digest(key.key_hash, *payload_hash, content_type, &[], attributes);
+                    status.outbox_id = OutboxId::new(key.key_hash, digest);
+                }
+                Checked::Repeated(status)
+            }
             None => Checked::New(NewUpdate { request, payload, may_queue, unknown_link }),
         })
     }
