@@ -32,6 +32,8 @@ pub enum Permission {
 enum Effect {
     Decide(MessageRef),
     Fetch(MessageRef),
+    /// An honest member has delivered the slot.
+    Require(Slot),
     Echoed(Slot),
 }
 
@@ -294,13 +296,19 @@ impl Broadcast {
             // An echo quorum of this roster version need not intersect the one that another id in the slot of `prev` has.
             let is_same_roster = prev.slot.seq.roster_version() == header.slot().seq.roster_version();
             facts.prev.is_echoed = self.get_version(prev).is_some_and(|version| {
-                (is_same_roster && version.votes.contains(Votes::ECHO))
+                (!header.is_carrier() && is_same_roster && version.votes.contains(Votes::ECHO))
                     || (facts.awaits_pruned_history && version.is_decided)
             });
             return Some(prev.slot);
         }
-        // Unlike a link, `prev` must match an id that this node holds.
         let delivered_id = self.poll_delivered_id(prev.slot.sender, prev.slot, history);
+        // Carriers continue from a stable slot, which may be pruned. The first therefore vouches for no id, like a link.
+        if header.is_carrier() {
+            facts.has_false_reference |= !matches!(delivered_id, Poll::Ready(id) if id.is_none_or(|id| id == prev.id));
+            facts.prev = DELIVERED_PREV;
+            return None;
+        }
+        // An original decides its `prev`, so that must match an id that this node holds.
         facts.has_false_reference |= delivered_id != Poll::Ready(Some(prev.id));
         // A decided message may follow a pruned `prev`, but never another id.
         let is_delivered = matches!(delivered_id, Poll::Ready(id) if id.is_none_or(|id| id == prev.id));
@@ -334,7 +342,9 @@ impl Broadcast {
             version.index > chain.next_index || (version.index == 0 && !self.frontier.contains(prev.slot))
         };
         let Some(prev) = prev.filter(is_open) else { return };
-        if version.is_decided {
+        if version.index == 0 && slot.seq.is_carrier() {
+            effects.extend((version.is_decided || has_honest_vote).then_some(Effect::Require(prev.slot)));
+        } else if version.is_decided {
             effects.push(Effect::Decide(prev));
         } else if has_honest_vote && (version.index == 0 || !chain.find_slot(prev.slot.index()).is_empty()) {
             effects.push(Effect::Fetch(prev));
@@ -342,13 +352,17 @@ impl Broadcast {
     }
 
     fn apply_effect(&mut self, effect: Effect) {
-        if let Effect::Decide(prev) | Effect::Fetch(prev) = effect {
-            self.record_earlier_chain(prev.slot);
+        if let Effect::Decide(MessageRef { slot, .. })
+        | Effect::Fetch(MessageRef { slot, .. })
+        | Effect::Require(slot) = effect
+        {
+            self.record_earlier_chain(slot);
         }
         match effect {
             Effect::Decide(prev) => self.decide_version(prev),
             Effect::Fetch(prev) if self.get_version(prev).is_none() => self.insert_reference(prev),
             Effect::Fetch(prev) => self.raise_ends(prev.slot, Ends { voted: prev.slot.end(), ..Ends::default() }),
+            Effect::Require(slot) => self.raise_ends(slot, Ends::from_delivered(slot.end())),
             Effect::Echoed(slot) => self.wake_waiters(slot),
         }
     }

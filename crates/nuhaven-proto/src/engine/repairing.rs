@@ -405,7 +405,9 @@ impl Engine {
             pulls.entry(holder).or_default().extend(self.broadcast.find_target(slot));
         }
         self.send_pulls(pulls);
-        for (member, search) in self.searches.poll_requests(now, &self.limits) {
+        for (member, search) in
+            self.searches.poll_requests(now, &self.limits, |member| self.liveness.get_heard_time(member))
+        {
             self.send_packet(member, &Packet::Search(search));
         }
         // Stored messages divide a pruned run, and each part becomes a gap only after their delivery.

@@ -18,7 +18,7 @@ use crate::member_table::MemberTable;
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_HELD_RUNS, MAX_SEARCH_RANGES, SlotRange, SlotRanges};
 
-/// A member that answers no search for this long is unreachable. That leaves a returning node the other half of the
+/// A member that answers no search and sends nothing else for this long is unreachable. That leaves a returning node the other half of the
 /// totality limit, and suffices for a handshake and a repeated request over a satellite link.
 const REACHABILITY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The extension of the deadline per served message. Its inverse is the minimum rate.
@@ -127,22 +127,30 @@ struct Peer {
     /// Its last trial pull or response, while it claims a slot.
     tried_at: Option<Duration>,
     has_refused: bool,
-    has_served: bool,
+    served_at: Option<Duration>,
+    /// Any packet of it has arrived within [`REACHABILITY_TIMEOUT`]. Its answer may wait in a full queue.
+    is_heard: bool,
 }
 
 impl Peer {
+    fn has_served(&self) -> bool {
+        self.served_at.is_some()
+    }
+
     /// A member that has served may be unable to read single records, so it gets the deadline for further slots too.
     fn is_awaited(&self, now: Duration, search: &Search) -> bool {
         self.unserved_time < GAP_DEADLINE
-            || (self.may_serve_deferred() && self.has_served && now < search.extended_at + GAP_DEADLINE)
+            || (self.may_serve_deferred() && self.has_served() && now < search.extended_at + GAP_DEADLINE)
     }
 
     fn may_serve_deferred(&self) -> bool {
         self.deferred_unserved_time < GAP_DEADLINE
     }
 
+    /// Returns whether its answer is no longer awaited.
     fn is_unreachable(&self) -> bool {
-        RETRY_INTERVAL * self.unanswered_count > REACHABILITY_TIMEOUT
+        let timeout = if self.is_heard || self.has_served() { GAP_DEADLINE } else { REACHABILITY_TIMEOUT };
+        RETRY_INTERVAL * self.unanswered_count > timeout
     }
 
     fn is_trial_due(&self, now: Duration) -> bool {
@@ -253,7 +261,13 @@ impl Searches {
 
     /// Returns the due requests. They are repeated to members that have not answered, and to holders that do not serve,
     /// which may have pruned the messages since their answer.
-    pub fn poll_requests(&mut self, now: Duration, limits: &Limits) -> Vec<(MemberId, SlotRanges)> {
+    /// `get_heard_time` returns the time of a member's last packet.
+    pub fn poll_requests(
+        &mut self,
+        now: Duration,
+        limits: &Limits,
+        get_heard_time: impl Fn(MemberId) -> Option<Duration>,
+    ) -> Vec<(MemberId, SlotRanges)> {
         let rate = Rate::new(limits.uplink_rate * UPLINK_SHARE, limits.uplink_rate * UPLINK_SHARE / 4.0);
         let mut due: Vec<_> = self.requests.iter_mut().filter(|(_, request)| request.due_at <= now).collect();
         due.sort_by_key(|(_, request)| request.due_at);
@@ -262,7 +276,7 @@ impl Searches {
             let searches: Vec<_> = request.first_slots.iter().map(|&first| (first, &self.searches[&first])).collect();
             while let Some(&member) = self.members.get(request.member_index) {
                 let peer = &mut self.peers[member];
-                let is_serving = peer.has_served && peer.unserved_time.is_zero() && !peer.has_refused;
+                let is_serving = peer.has_served() && peer.unserved_time.is_zero() && !peer.has_refused;
                 if !request.answered.contains(member.index())
                     || (!is_serving && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
                 {
@@ -270,6 +284,8 @@ impl Searches {
                     if !self.bucket.try_take(now, rate, (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64) {
                         return packets;
                     }
+                    peer.is_heard =
+                        get_heard_time(member).is_some_and(|heard_at| now < heard_at + REACHABILITY_TIMEOUT);
                     if peer.unanswered_count == 0 || now >= peer.asked_at + RETRY_INTERVAL {
                         (peer.unanswered_count, peer.asked_at) = (peer.unanswered_count + 1, now);
                     }
@@ -310,7 +326,7 @@ impl Searches {
     pub fn record_arrival(&mut self, member: MemberId, slot: Slot) {
         let Some(search) = find_search(&mut self.searches, slot) else { return };
         let peer = &mut self.peers[member];
-        (peer.has_served, peer.unanswered_count, peer.deferred_unserved_time) = (true, 0, Duration::ZERO);
+        (peer.served_at, peer.unanswered_count, peer.deferred_unserved_time) = (Some(self.clock), 0, Duration::ZERO);
         if intersect_runs(&search.deferred, slot.index()..slot.end()).next().is_none() {
             peer.unserved_time = peer.unserved_time.min(GAP_DEADLINE).saturating_sub(EXTENSION_PER_MESSAGE);
             (peer.tried_at, search.progressed_at) = (Some(self.clock), self.clock);
@@ -321,7 +337,7 @@ impl Searches {
     pub fn record_dropped_response(&mut self, member: MemberId, slot: Slot) {
         if find_search(&mut self.searches, slot).is_some() {
             let peer = &mut self.peers[member];
-            *peer = Peer { tried_at: Some(self.clock), has_served: peer.has_served, ..Peer::default() };
+            *peer = Peer { tried_at: Some(self.clock), served_at: peer.served_at, ..Peer::default() };
         }
     }
 
@@ -339,7 +355,7 @@ impl Searches {
     pub fn poll_trial_pulls(&mut self, is_responding: impl Fn(MemberId) -> bool) -> Vec<(MemberId, Slot)> {
         let (now, mut claims) = (self.clock, BTreeMap::<_, [Vec<_>; 2]>::new());
         for (&first, search) in &self.searches {
-            let has_source = search.iter_claimants(&search.missing).any(|member| self.peers[member].has_served);
+            let has_source = search.iter_claimants(&search.missing).any(|member| self.peers[member].has_served());
             let is_stalled = !has_source || now >= search.progressed_at + RETRY_INTERVAL;
             for (kind, indexes) in [&search.missing, &search.deferred].into_iter().enumerate() {
                 for member in search.iter_claimants(indexes) {
@@ -384,7 +400,7 @@ impl Searches {
     }
 
     fn is_source(&self, member: MemberId, search: &Search) -> bool {
-        self.peers[member].has_served && self.peers[member].is_awaited(self.clock, search)
+        self.peers[member].has_served() && self.peers[member].is_awaited(self.clock, search)
     }
 
     /// Lists the first missing slots of each run of one holder that has served. The holders take turns, so that a false
@@ -409,11 +425,15 @@ impl Searches {
         holders.map(|(&member, _)| member).filter(|&member| self.is_source(member, search)).collect()
     }
 
-    /// Returns whether every member has answered `request` or is unreachable, or the deadline has passed.
+    /// Returns whether every member has answered `request`, is unreachable, or has served nothing by the deadline.
     fn is_complete(&self, request: &Request) -> bool {
-        let is_unreachable = |member: MemberId| self.peers[member].is_unreachable() && request.pass_count > 1;
-        RETRY_INTERVAL * request.pass_count > GAP_DEADLINE
-            || self.members.iter().all(|&member| request.answered.contains(member.index()) || is_unreachable(member))
+        let is_overdue = RETRY_INTERVAL * request.pass_count > GAP_DEADLINE;
+        self.members.iter().all(|&member| {
+            let peer = &self.peers[member];
+            request.answered.contains(member.index())
+                || (peer.is_unreachable() && request.pass_count > 1)
+                || (is_overdue && peer.served_at.is_none_or(|served_at| self.clock >= served_at + GAP_DEADLINE))
+        })
     }
 
     /// Returns the end of the slots from `head` for which no member is awaited, and whether none of their messages has

@@ -136,6 +136,39 @@ fn carrier_that_omits_its_prior_is_neither_echoed_nor_delivered() {
     assert_eq!(list_repeats(&decide_headers(&mut node, &list_headers(&originals[..2]))), [true, false, false]);
 }
 
+fn create_carrier_after(prev: MessageRef, original: &Message) -> Header {
+    let draft = CarrierDraft { seq: Seq::new(1, TERM + 2, 0), prev: Some(prev), is_renumbered: true, original };
+    draft.sign(&create_key(SENDER.0)).unwrap().header().clone()
+}
+
+#[test]
+fn first_carrier_is_echoed_after_a_pruned_prev() {
+    let (mut node, originals) = (TestNode::new(10), create_originals(2, 0));
+    decide_headers(&mut node, &list_headers(&originals));
+    assert_eq!(
+        list_echoes(&mut node, &[create_carrier_after(originals[0].header().reference(), &originals[1])]),
+        [true]
+    );
+}
+
+#[test]
+fn first_carrier_requires_the_slot_of_its_prev_and_decides_no_id_there() {
+    let (mut node, [first, second]) = (TestNode::new(10), [0, 1].map(|variant| create_originals(2, variant)));
+    let false_prev = second[0].header().clone();
+    let carrier = create_carrier_after(false_prev.reference(), &first[1]);
+    assert_eq!(list_echoes(&mut node, std::slice::from_ref(&false_prev)), [true]);
+    assert_eq!(list_echoes(&mut node, std::slice::from_ref(&carrier)), [false]);
+    assert!(decide_headers(&mut node, std::slice::from_ref(&carrier)).is_empty());
+    assert_eq!(node.broadcast.get_ends(false_prev.slot()).delivered, 1);
+    let deliveries = decide_headers(&mut node, &list_headers(&first[..1]));
+    assert!(
+        deliveries
+            .iter()
+            .map(|delivery| delivery.header.origin())
+            .eq(first.iter().map(|message| message.header().reference()))
+    );
+}
+
 #[test]
 fn original_after_undelivered_carriers_is_echoed() {
     let (mut node, originals) = (TestNode::new(10), create_originals(2, 0));

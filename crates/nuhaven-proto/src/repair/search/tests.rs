@@ -24,7 +24,7 @@ fn run_step(
     get_first_held: impl Fn(MemberId) -> Option<u32>,
 ) {
     searches.update_searches(now, histories, || (1..member_count).map(MemberId).collect(), |_| false);
-    for (member, SlotRanges { nonce, ranges }) in searches.poll_requests(now, &create_limits(4)) {
+    for (member, SlotRanges { nonce, ranges }) in searches.poll_requests(now, &create_limits(4), |_| None) {
         let cut_range =
             |range: SlotRange| Some(SlotRange { first: range.first.with_index(get_first_held(member)?), ..range });
         searches
@@ -82,13 +82,15 @@ fn response_that_never_completes_extends_the_deadline_by_a_bounded_time() {
 }
 
 #[test]
-fn silent_member_is_awaited_for_the_reachability_timeout() {
-    let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
-    for now in (0..100).map(|step| STEP * step) {
-        searches.update_searches(now, &histories, || vec![MemberId(1)], |_| false);
-        searches.poll_requests(now, &create_limits(4));
-        let is_awaited = searches.find_unserved_end(histories[0].range.first, 1, |_| true).is_none();
-        assert_eq!(is_awaited, now < REACHABILITY_TIMEOUT, "now {now:?}");
+fn member_that_answers_no_search_is_awaited_until_the_deadline_only_if_it_sends_other_packets() {
+    for (is_heard, timeout) in [(false, REACHABILITY_TIMEOUT), (true, GAP_DEADLINE)] {
+        let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
+        for now in (0..100).map(|step| STEP * step) {
+            searches.update_searches(now, &histories, || vec![MemberId(1)], |_| false);
+            searches.poll_requests(now, &create_limits(4), |_| is_heard.then_some(now));
+            let is_awaited = searches.find_unserved_end(histories[0].range.first, 1, |_| true).is_none();
+            assert_eq!(is_awaited, now < timeout, "now {now:?}");
+        }
     }
 }
 
@@ -119,7 +121,7 @@ fn lost_request_is_repeated_before_its_timeout_however_long_the_rate_limit_delay
     let (head, mut is_lost) = (histories[0].range.first, true);
     for now in (0..1000).map(|step| RETRY_INTERVAL * step) {
         searches.update_searches(now, &histories, || (1..100).map(MemberId).collect(), |_| false);
-        for (member, mut request) in searches.poll_requests(now, &limits) {
+        for (member, mut request) in searches.poll_requests(now, &limits, |_| None) {
             request.ranges.retain(|_| member == holder);
             if member != holder || !std::mem::take(&mut is_lost) {
                 searches.handle_holdings(member, &request);
@@ -183,7 +185,7 @@ fn source_that_claims_no_missing_slot_does_not_delay_the_trial_of_another_holder
     let (mut searches, source, holder) = (Searches::default(), MemberId(1), MemberId(2));
     let histories = [PrunedHistory { missing: Vec::from_iter(std::iter::once(0..1)), ..create_history(1, 100) }];
     run_step(&mut searches, Duration::ZERO, &histories, 3, |member| Some(u32::from(member == source)));
-    searches.peers[source].has_served = true;
+    searches.peers[source].served_at = Some(Duration::ZERO);
     assert_eq!(searches.poll_trial_pulls(|_| false), [(holder, histories[0].range.first)]);
 }
 
