@@ -57,6 +57,11 @@ impl Stability {
         self.stable_ends.get(&slot.chain()).map_or(0, |ends| ends[subject as usize])
     }
 
+    /// Returns whether enough members have answered for the chain of `slot` to show its stable end.
+    pub fn is_answered(&self, slot: Slot) -> bool {
+        self.stable_ends.contains_key(&slot.chain())
+    }
+
     pub fn is_stable(&self, subject: Subject, slot: Slot) -> bool {
         slot.index() < self.get_end(subject, slot)
     }
@@ -110,10 +115,12 @@ impl Stability {
                     let voters = samples.voters().iter().filter(|voter| voter.is_in_committee || !is_committee);
                     let reports = voters.filter_map(|voter| *inquiry.reports.get(usize::from(voter.number))?);
                     let mut ends = Vec::from_iter(reports.map(|ends| ends[subject as usize]));
-                    ends.len().checked_sub(threshold).map_or(0, |index| *ends.select_nth_unstable(index).1)
+                    ends.len().checked_sub(threshold).map(|index| *ends.select_nth_unstable(index).1)
                 };
-                let end = &mut self.stable_ends.entry(chain).or_default()[subject as usize];
-                *end = find_end(true, committee_threshold).max(find_end(false, sample_threshold)).max(*end);
+                if let Some(new_end) = find_end(true, committee_threshold).max(find_end(false, sample_threshold)) {
+                    let end = &mut self.stable_ends.entry(chain).or_default()[subject as usize];
+                    *end = new_end.max(*end);
+                }
             }
         }
     }

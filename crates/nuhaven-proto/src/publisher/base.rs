@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::signing::Continuation;
 use super::state::Base;
 use super::{Context, Phase, Publisher};
 use crate::stability::Subject;
@@ -32,11 +33,22 @@ impl Publisher {
         self.queried_slots.first().is_none_or(|&slot| context.stability.is_stable(Subject::Slot, slot))
     }
 
+    /// Under load, a query that followed each delivery would never be answered.
+    fn may_raise_query(&self, context: &Context<'_>) -> bool {
+        self.is_settled(context) || context.now.monotonic >= self.queried_at + context.limits.stall_timeout
+    }
+
     /// Asks for stability when that is due, and removes the stable updates from the outbox.
     pub(super) fn maintain_base(&mut self, context: &mut Context<'_>) {
         let now = context.now.monotonic;
-        let is_urgent = self.flight.needs_stability(context.echo_window) || !matches!(self.phase, Phase::Signing(_));
-        if now >= self.queried_at + QUERY_INTERVAL || (is_urgent && self.is_settled(context)) {
+        let is_urgent = !matches!(self.phase, Phase::Signing(Continuation { hold: None, .. }))
+            || self.flight.needs_stability(context.echo_window)
+            || self.find_overdue(now).is_some();
+        if now >= self.queried_at + QUERY_INTERVAL
+            || (is_urgent
+                && self.queried_slots.first() != self.list_candidates(context).first()
+                && self.may_raise_query(context))
+        {
             self.query_deliveries(context);
         }
         // A stable slot makes the earlier chains irrelevant.

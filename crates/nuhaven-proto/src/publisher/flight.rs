@@ -5,13 +5,17 @@ use std::time::Duration;
 
 use super::send_window::SendWindow;
 use crate::config::{Limits, Window};
+use crate::message::Header;
 use crate::types::{MessageRef, Seq};
 
 /// A sender has at most this fraction of its echo window sent and not stable.
 pub const WINDOW_DIVISOR: u64 = 2;
+/// Voters count a carrier twice, and may still hold the originals and the carriers of an earlier term.
+const CARRIER_WEIGHT: u64 = 4;
 
 struct Sent {
     reference: MessageRef,
+    origin_seq: Seq,
     sent_at: Duration,
     cost: f64,
     /// Of all sent slots, including this one.
@@ -26,7 +30,7 @@ pub struct Flight {
     sent: BTreeMap<Seq, Sent>,
     cost: f64,
     /// The `origin_seq` and the size of the sent updates that are not stable, and their sum.
-    unstable: VecDeque<(Seq, usize)>,
+    unstable: VecDeque<(Seq, Window)>,
     unstable_usage: Window,
     pub window: SendWindow,
 }
@@ -63,19 +67,22 @@ impl Flight {
         !echo_window.has_room(self.unstable_usage, 0, 4 * WINDOW_DIVISOR)
     }
 
-    pub fn record_sending(
-        &mut self,
-        now: Duration,
-        limits: &Limits,
-        reference: MessageRef,
-        origin_seq: Seq,
-        size: usize,
-    ) {
+    pub fn record_sending(&mut self, now: Duration, limits: &Limits, header: &Header) {
+        let (reference, origin_seq, size) = (header.reference(), header.origin_slot().seq, header.message_size());
         let cost = limits.get_cost(size);
         self.cost += cost;
-        self.sent.insert(reference.slot.seq, Sent { reference, sent_at: now, cost, in_flight_cost: self.cost });
-        self.unstable.push_back((origin_seq, size));
-        self.unstable_usage.add_message(size);
+        self.sent
+            .insert(reference.slot.seq, Sent { reference, origin_seq, sent_at: now, cost, in_flight_cost: self.cost });
+        let usage =
+            Window { message_count: if header.is_carrier() { CARRIER_WEIGHT } else { 1 }, byte_count: size as u64 };
+        self.unstable.push_back((origin_seq, usage));
+        self.unstable_usage.message_count += usage.message_count;
+        self.unstable_usage.byte_count += usage.byte_count;
+    }
+
+    /// Returns the `origin_seq` of the first undelivered slot that was sent.
+    pub fn get_oldest_origin(&self) -> Option<Seq> {
+        self.sent.values().next().map(|sent| sent.origin_seq)
     }
 
     /// Returns the first undelivered slot that was sent, and the time of that.
@@ -99,8 +106,9 @@ impl Flight {
     }
 
     pub fn record_stable(&mut self, origin_seq: Seq) {
-        while let Some((_, size)) = self.unstable.pop_front_if(|&mut (seq, _)| seq <= origin_seq) {
-            self.unstable_usage.remove_message(size);
+        while let Some((_, usage)) = self.unstable.pop_front_if(|&mut (seq, _)| seq <= origin_seq) {
+            self.unstable_usage.message_count -= usage.message_count;
+            self.unstable_usage.byte_count -= usage.byte_count;
         }
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::api::PublishError;
-use super::signing::Continuation;
+use super::signing::{Continuation, Hold};
 use super::state::choose_term;
 use super::{Context, Publisher, STALL_TIMEOUT};
 use crate::fence::{FenceRequest, FenceStep, Proposal};
@@ -89,6 +89,15 @@ impl Publisher {
             {
                 self.start_fence(context);
             }
+            Phase::Signing(continuation @ Continuation { hold: Some(hold), .. })
+                if self.is_hold_over(context, hold) =>
+            {
+                self.phase = Phase::Signing(Continuation { hold: None, ..continuation });
+            }
+            // Members that have pruned an update cannot compare its id, so they echo no carrier that keeps its `seq`.
+            Phase::Signing(_) | Phase::Draining { .. } if self.is_blocked_by_stable_update(now) => {
+                self.start_fence(context)
+            }
             Phase::Signing(continuation) if continuation.is_exhausted() => {
                 let seq = Seq::new(continuation.roster_version, continuation.term + 1, Seq::MAX_INDEX);
                 self.phase = Phase::Draining { last: Slot { sender: self.member_id, seq } };
@@ -104,14 +113,33 @@ impl Publisher {
         let version = context.rosters.current_version();
         match self.phase {
             Phase::Draining { last } if last.seq.roster_version() != version => self.start_fence(context),
-            Phase::Signing(Continuation { term, roster_version, .. }) if roster_version != version => {
+            Phase::Signing(Continuation { term, roster_version, last_slot, hold, .. }) if roster_version != version => {
                 self.flight.clear();
                 self.query_deliveries(context);
-                self.phase =
-                    Phase::Signing(Continuation::new(term, version, context.now.monotonic + get_query_time(context)));
+                let last_slot = last_slot.map(|last| last.slot).or(hold.map(|hold| hold.last_slot));
+                let hold = last_slot
+                    .map(|last_slot| Hold { last_slot, deadline: context.now.monotonic + get_query_time(context) });
+                self.phase = Phase::Signing(Continuation::new(term, version, hold));
             }
             _ => {}
         }
+    }
+
+    /// Returns whether the slots of the previous version that are delivered here are exactly those that are stable.
+    fn is_hold_over(&self, context: &mut Context<'_>, Hold { last_slot, deadline }: Hold) -> bool {
+        if !self.outbox.has_signed() || context.now.monotonic >= deadline {
+            return true;
+        }
+        context.stability.request(context.now.monotonic, Subject::Slot, last_slot);
+        context.stability.is_answered(last_slot)
+            && context.stability.get_end(Subject::Slot, last_slot) == context.frontier.get_next_index(last_slot)
+            && self.is_settled(context)
+    }
+
+    /// Returns whether the first undelivered slot is an overdue carrier whose update has become stable in another slot.
+    fn is_blocked_by_stable_update(&self, now: Duration) -> bool {
+        let stable_seq = self.state.base.update.map(|update| update.slot.seq);
+        self.find_overdue(now).is_some() && self.flight.get_oldest_origin() <= stable_seq
     }
 
     /// A process cannot tell a restart from a restore, so it signs nothing in the previous term.
@@ -226,7 +254,7 @@ impl Publisher {
         let (Phase::Accepting, Some(prepare)) = (self.phase, self.state.prepare) else { return };
         tracing::debug!(term = prepare.request.term, "the fence is complete");
         self.fence_steps.push(FenceStep::Finish(prepare));
-        let continuation = Continuation::new(prepare.request.term, context.rosters.current_version(), Duration::ZERO);
+        let continuation = Continuation::new(prepare.request.term, context.rosters.current_version(), None);
         self.phase = Phase::Signing(continuation);
         self.update_history_state(context.recorded);
     }

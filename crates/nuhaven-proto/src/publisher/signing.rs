@@ -22,16 +22,23 @@ pub struct Continuation {
     pub term: u32,
     pub roster_version: u16,
     /// The last signed slot.
-    last_slot: Option<MessageRef>,
+    pub last_slot: Option<MessageRef>,
     /// The `origin_seq` of its update.
-    last_origin_seq: Option<Seq>,
-    /// Until then, it carries nothing while a query may still show that the delivered updates are stable.
-    hold_until: Duration,
+    pub last_origin_seq: Option<Seq>,
+    pub hold: Option<Hold>,
+}
+
+/// After a roster change, nothing is carried while a query may still show that it is stable.
+#[derive(Clone, Copy, Debug)]
+pub struct Hold {
+    /// The last slot of the previous version.
+    pub last_slot: Slot,
+    pub deadline: Duration,
 }
 
 impl Continuation {
-    pub fn new(term: u32, roster_version: u16, hold_until: Duration) -> Self {
-        Self { term, roster_version, last_slot: None, last_origin_seq: None, hold_until }
+    pub fn new(term: u32, roster_version: u16, hold: Option<Hold>) -> Self {
+        Self { term, roster_version, last_slot: None, last_origin_seq: None, hold }
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -181,14 +188,7 @@ impl Publisher {
             }
             None => self.sign_carrier(context)?,
         };
-        let header = message.header();
-        self.flight.record_sending(
-            now,
-            context.limits,
-            header.reference(),
-            header.origin_slot().seq,
-            header.message_size(),
-        );
+        self.flight.record_sending(now, context.limits, message.header());
         Some(message)
     }
 
@@ -224,11 +224,8 @@ impl Publisher {
 
     /// A carrier need not be durable, because no later process signs in its term.
     fn sign_carrier(&mut self, context: &mut Context<'_>) -> Option<Message> {
-        let continuation = self.get_continuation(context)?;
+        let continuation = self.get_continuation(context).filter(|continuation| continuation.hold.is_none())?;
         let (number, _) = self.outbox.iter_signed(continuation.last_origin_seq).next()?;
-        if context.now.monotonic < continuation.hold_until && !self.is_settled(context) {
-            return None;
-        }
         let original = self.read_original(context, number)?;
         let origin_slot = original.header().slot();
         let is_renumbered = original.header().is_format_1()
