@@ -31,6 +31,7 @@ fn repeated_clock_tick_after_a_disk_loss_reuses_no_seq() {
             assert_eq!(run.simulation.get_engine(node).list_evidence().len(), 0, "evidence at {context}");
             assert_eq!(run.list_publications(node), expected, "{context}");
         }
+        run.finish(&[]);
     }
 }
 
@@ -61,6 +62,7 @@ fn wiped_node_is_not_ready_without_a_message_that_one_reachable_member_delivered
         assert!(has_message || !run.is_ready(WIPED), "ready without the message {elapsed_ms} ms after the restart");
     }
     assert!(run.is_ready(WIPED));
+    run.finish(&[]);
 }
 
 #[test]
@@ -75,5 +77,6 @@ fn liars_do_not_block_the_readiness_of_a_wiped_node() {
         run.run_for(TOTALITY_MS);
         assert!(run.is_ready(WIPED), "behavior {behavior}");
         assert_eq!(run.list_publications(WIPED), [message], "behavior {behavior}");
+        run.finish(&[]);
     }
 }

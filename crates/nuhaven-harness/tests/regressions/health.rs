@@ -36,6 +36,7 @@ fn members_that_send_but_receive_nothing_are_not_responsive() {
         assert!((0..7).all(|node| run.is_ready(node)));
         run.run_for(TOTALITY_MS);
         assert!((0..7).all(|node| run.list_publications(node).len() == publication_count));
+        run.finish(&[]);
     }
 }
 

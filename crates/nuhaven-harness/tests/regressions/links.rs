@@ -56,6 +56,7 @@ fn link_with_a_pruned_slot_and_a_pending_id_is_never_verified() {
         assert_eq!(run.get_publication(node, pending).header.id(), pending_id);
         assert_eq!(run.find_delivery(node, reply.id).map(|reply| reply.notes.unverified_links), Some(1), "node {node}");
     }
+    run.finish(&[]);
 }
 
 #[test]
@@ -70,6 +71,7 @@ fn link_into_a_gap_is_not_verified() {
     run.run_for(90_000);
     assert_eq!((run.list_gaps(0).len(), run.list_publications(0)), (1, vec![reply]));
     assert_verified_links_are_delivered_earlier(&run);
+    run.finish(&[]);
 }
 
 #[test]
@@ -87,6 +89,7 @@ fn honest_reply_to_history_that_other_nodes_pruned_is_delivered() {
         assert_eq!(run.list_publications(node), [question, successor, reply], "node {node}");
     }
     assert_eq!(run.get_publication(HOLDER, reply).notes.unverified_links, 0);
+    run.finish(&[]);
 }
 
 #[test]
@@ -122,4 +125,5 @@ fn link_to_a_retained_message_before_a_gap_is_verified() {
     run.run_until(150_000 + TOTALITY_MS);
     assert_eq!(run.list_gaps(0).len(), 1, "precondition: the second message is a gap");
     assert_eq!(run.get_publication(0, reply).notes.unverified_links, 0);
+    run.finish(&[]);
 }

@@ -1,31 +1,31 @@
-//! Regression tests that depend on neither the engine's internals nor the peer wire format.
+//! Fault scripts. The oracle judges each run, and each test adds what the clients of its script must see.
 //!
 //! A failure message that starts with `precondition` means that the script did not reach the state that it tests.
 
+mod backups;
 mod disk_loss;
-mod duplicates;
 mod enrolment;
+mod format_1;
 mod gaps;
 mod health;
-mod late_marks;
+mod idempotency_keys;
+mod interrupted_carriers;
 mod links;
-mod lost_history;
+mod lost_messages;
 #[expect(dead_code, reason = "the node's API tests use the other functions")]
 #[path = "../../../nuhaven-node/tests/api/network.rs"]
 mod network;
 mod partial_partitions;
 mod pending;
 mod prepared_log;
-mod pruned_copies;
-mod restored_copies;
-mod restored_replies;
+mod repeats;
 mod retention;
-mod reused_keys;
+mod roster_changes;
 mod roster_forks;
 mod script;
 mod searches;
 mod sender_order;
-mod signing_again;
-mod skipped_links;
+mod stolen_keys;
 mod stranded_replies;
-mod update_ancestry;
+mod stranded_updates;
+mod undecided_updates;

@@ -10,7 +10,7 @@ const NODE_COUNT: usize = 10;
 /// It is above every network delay, so the rounds of votes do not overlap.
 const FSYNC_MS: u64 = 200;
 
-/// Returns a run in which only [`HUB`] has delivered publication 0, and has its reply 1 and the unrelated 2 pending.
+/// Returns a run in which only [`HUB`] has delivered publication 0, and has accepted its reply 1 and the unrelated 2.
 fn start_partition_before_delivery() -> Run {
     let mut script = Script::new(NODE_COUNT);
     script.options.fsync_ms = FSYNC_MS as u16;
@@ -27,27 +27,23 @@ fn start_partition_before_delivery() -> Run {
     runs.next().expect("precondition: only HUB delivers publication 0")
 }
 
-/// Returns the publications of each node and its number of `late` records, after a partition of a further minute.
-fn end_partition(mut run: Run) -> Vec<(Vec<u32>, usize)> {
+fn assert_delivery_after_partition(mut run: Run) {
     run.run_for(60_000);
-    run.set_reachability(|_, _| true);
+    run.pass_all_packets();
     run.run_for(4 * TOTALITY_MS);
-    let count_late = |node| run.iter_deliveries(node).filter(|delivery| delivery.notes.is_late).count();
-    (0..NODE_COUNT).map(|node| (run.list_publications(node), count_late(node))).collect()
+    run.assert_publications(0..NODE_COUNT, &[0, 1, 2]);
+    run.finish(&[]);
 }
 
 #[test]
 fn reply_waits_for_members_that_are_ready_for_its_link_and_lack_a_quorum() {
-    assert_eq!(end_partition(start_partition_before_delivery()), vec![(vec![0, 1, 2], 0); NODE_COUNT]);
+    assert_delivery_after_partition(start_partition_before_delivery());
 }
 
 #[test]
-#[should_panic(expected = "known issue R39")]
-fn known_issue_r39_roster_change_during_a_partition_fails_a_reply() {
+fn roster_change_during_a_partition_fails_no_reply() {
     let mut run = start_partition_before_delivery();
     run.simulation.apply_action(&Action::RotateKey { node: NODE_COUNT - 1 });
     run.simulation.apply_action(&Action::ApplyRoster { node: HUB });
-    let logs = end_partition(run);
-    assert!(logs.iter().all(|(publications, _)| publications.contains(&2)), "precondition: the partition has ended");
-    assert_eq!(logs, vec![(vec![0, 1, 2], 0); NODE_COUNT], "known issue R39");
+    assert_delivery_after_partition(run);
 }

@@ -1,7 +1,8 @@
 //! A pending message is delivered once enough members are reachable, whatever preceded that.
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart};
-use nuhaven_harness::simulator::{Action, Packet};
+use nuhaven_harness::simulator::Action;
+use nuhaven_proto::engine::UpdateState;
 use nuhaven_proto::types::Class;
 use nuhaven_proto::wire;
 
@@ -14,17 +15,17 @@ fn echoes_that_precede_two_incarnations_of_their_sender_are_counted() {
     let expected = [100, 2000].map(|at_ms| script.add_publication(at_ms, 0, &[]));
     let mut run = script.start_run();
     run.apply_operations(&[Kill], &[7]);
-    let filter = |packet: &Packet| matches!(packet.class, Class::Vote | Class::Control);
-    run.simulation.set_packet_filter(Some(Box::new(filter)));
+    run.drop_packets(&[], |packet| !matches!(packet.class, Class::Vote | Class::Control));
     run.run_until(1000);
     run.apply_operations(&[Kill, Restart], &[0]);
     run.run_until(4000);
-    assert_eq!(run.simulation.get_engine(0).list_pending().len(), 2, "precondition: both messages are pending");
+    assert_eq!(run.list_outbox_states(0).len(), 2, "precondition: both updates are in the outbox");
     run.simulation.set_packet_filter(None);
     run.run_for(2 * TOTALITY_MS);
     for node in 0..7 {
         assert_eq!(run.list_publications(node), expected, "node {node}");
     }
+    run.finish(&[]);
 }
 
 #[test]
@@ -34,9 +35,7 @@ fn sender_delivers_its_unvoted_message_after_the_peers_have_pruned_it() {
     let update = script.add_publication(1000, 0, &[]);
     let mut run = script.start_run();
     run.run_until(1020);
-    let id = run.simulation.get_engine(0).list_pending()[0].id();
-    let message = run.simulation.get_engine(0).read_pending(id).unwrap();
-    let batch = run.simulation.get_engine(0).find_published(message.header().key_hash()).unwrap().batch;
+    let batch = run.simulation.get_engine(0).list_outbox()[0].status.batch;
     while run.simulation.get_engine(0).durable_batch() < batch {
         run.run_for(1);
     }
@@ -49,6 +48,7 @@ fn sender_delivers_its_unvoted_message_after_the_peers_have_pruned_it() {
     run.run_for(TOTALITY_MS);
     assert_eq!(run.list_publications(0), [update]);
     assert!(run.is_ready(0));
+    run.finish(&[]);
 }
 
 #[test]
@@ -61,14 +61,15 @@ fn node_without_a_quorum_of_votes_delivers_from_reports_once_its_roster_is_confi
     run.run_for(TOTALITY_MS);
     assert!(run.list_publications(0).is_empty(), "4 of 10 members may be retired keys");
     // The other members now answer probes, and still send no vote or report.
-    run.simulation.set_packet_filter(Some(Box::new(|packet| {
+    run.drop_packets(&[], |packet| {
         let [sender, receiver] = [packet.sender, packet.receiver].map(|member| member.index());
         let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
         let is_probe = matches!(control, Some(wire::Packet::Probe(_) | wire::Packet::ProbeReply(_)));
-        is_probe || sender.min(receiver) > 0 || sender.max(receiver) < 5
-    })));
+        !is_probe && sender.min(receiver) == 0 && sender.max(receiver) >= 5
+    });
     run.run_for(TOTALITY_MS);
     assert_eq!(run.list_publications(0), [update]);
+    run.finish(&[]);
 }
 
 #[test]
@@ -92,4 +93,24 @@ fn catch_up_takes_no_round_trip_per_restart_of_a_sender() {
     run.run_for(10 * TOTALITY_MS);
     assert_eq!(run.list_publications(reader).len() as u64, RESTART_COUNT);
     assert_eq!(timely_count, RESTART_COUNT);
+    run.finish(&[]);
+}
+
+#[test]
+fn recovering_sender_finds_its_pending_update_until_it_is_saved() {
+    let mut script = Script::new(10);
+    let update = script.add_publication(0, 0, &[]);
+    let mut run = script.start_run();
+    run.set_reachability(|_, receiver| receiver != 0);
+    run.run_for(TOTALITY_MS);
+    let original = run.get_publication(1, update).header.origin();
+    run.apply_operations(&[Kill, Restart], &[0]);
+    run.pass_all_packets();
+    while run.find_delivery(0, original.id).is_none() {
+        assert!(!run.is_ready(0), "precondition: the recovery delivers the update");
+        let status = run.simulation.get_engine(0).find_own_update(original.id).unwrap().unwrap();
+        assert!(matches!(status.state, UpdateState::Pending | UpdateState::Saved) && status.reference == Some(original));
+        run.run_for(1);
+    }
+    run.finish(&[]);
 }

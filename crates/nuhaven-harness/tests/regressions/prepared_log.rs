@@ -1,10 +1,11 @@
-//! Writes deliveries into the log of a stopped node, to test the records that its HTTP API makes of them.
+//! Writes deliveries into the log of a stopped node.
 
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::roster::SignedRoster;
 use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
 use nuhaven_proto::types::{MemberId, Seq, Slot};
+use nuhaven_store::FileSystem;
 use reqwest::blocking::RequestBuilder;
 use serde_json::Value;
 
@@ -19,17 +20,19 @@ pub fn sign_message(network: &Network, sender: usize, incarnation: u32, content:
 }
 
 pub fn start_with_deliveries(node: &mut Node, deliveries: &[(&Message, DeliveryNotes)]) {
-    let (mut writer, mut flusher, ..) =
-        nuhaven_store::open(node.file_system.clone(), nuhaven_store::Config::new(rand::random())).unwrap();
-    let delivered_at_micros = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    let now_micros = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    append_deliveries(node.file_system.clone(), now_micros, deliveries);
+    node.start();
+}
+
+pub fn append_deliveries(file_system: impl FileSystem, delivered_at_micros: u64, deliveries: &[(&Message, DeliveryNotes)]) {
+    let (mut writer, mut flusher, ..) = nuhaven_store::open(file_system, nuhaven_store::Config::new(rand::random())).unwrap();
     for (message, notes) in deliveries {
         writer.append(Record::Message(message));
         writer.append(Record::Delivery(message.header(), &DeliveryNotes { delivered_at_micros, ..notes.clone() }));
     }
     writer.start_sync();
     flusher.flush_batches().unwrap();
-    drop((writer, flusher));
-    node.start();
 }
 
 /// Returns the JSON Lines of the response, without the client library's interpretation of them.

@@ -1,20 +1,32 @@
 //! Runs scripted simulations and records every node's delivery log, including the entries that it prunes later.
 
+use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::ops::Range;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
 use std::time::Duration;
 
+use nuhaven_harness::report::Report;
 use nuhaven_harness::scenario::{
     Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles, parse_content_type,
 };
 use nuhaven_harness::simulator::{Action, Options, Packet, Simulation};
-use nuhaven_proto::engine::NodeState;
+use nuhaven_oracle::{Id, Response};
+use nuhaven_proto::engine::{FailureCause, NodeState, Problem, PublishError, PublishRequest, UpdateState, UpdateStatus};
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::storage::Gap;
-use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot};
+use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_store::{Delivery, Entry, EntryBody, ReadOptions};
+use parking_lot::Mutex;
 
 /// The time limit of the totality promise.
 pub const TOTALITY_MS: u64 = 5000;
+/// After this voting time without a stable update, a sender fences again and carries from further back.
+pub const STALL_TIMEOUT_MS: u64 = 60_000;
+/// After this voting time, a sender fails the updates that depend on a message with too few holders.
+pub const ABANDON_TIMEOUT_MS: u64 = 600_000;
+pub const HOUR_MICROS: i64 = 3_600_000_000;
 const LOG_READ_INTERVAL_MS: u64 = 100;
 
 /// A `wan` network with its workload.
@@ -75,7 +87,8 @@ impl Script {
         let logs = (0..scenario.node_count()).map(|_| Vec::new()).collect();
         let founder_count = scenario.node_count() - self.options.joining_node_count;
         let is_running = (0..scenario.node_count()).map(|node| node < founder_count).collect();
-        Run { simulation: Simulation::new(scenario, self.options.clone()).unwrap(), logs, is_running }
+        let simulation = Simulation::new(scenario, self.options.clone()).unwrap();
+        Run { simulation, logs, is_running, sent_messages: Arc::default() }
     }
 }
 
@@ -83,6 +96,8 @@ pub struct Run {
     pub simulation: Simulation,
     pub logs: Vec<Vec<Entry>>,
     is_running: Vec<bool>,
+    /// What senders have sent while [`Self::drop_packets`] was in effect.
+    sent_messages: Arc<Mutex<BTreeMap<MessageRef, Message>>>,
 }
 
 impl Run {
@@ -109,13 +124,23 @@ impl Run {
         self.run_until(self.get_time_ms() + duration_ms);
     }
 
+    /// Runs in steps of `step_ms` until the precondition `is_reached` holds, for at most `timeout_ms`.
+    #[track_caller]
+    pub fn wait_until(&mut self, timeout_ms: u64, step_ms: u64, mut is_reached: impl FnMut(&mut Self) -> bool) {
+        let deadline_ms = self.get_time_ms() + timeout_ms;
+        while !is_reached(self) {
+            assert!(self.get_time_ms() < deadline_ms, "precondition: it holds within timeout_ms {timeout_ms}");
+            self.run_for(step_ms);
+        }
+    }
+
     pub fn apply_operations(&mut self, operations: &[Operation], nodes: &[usize]) {
         for &operation in operations {
             self.simulation.apply_action(&Action::Trace(operation, nodes.to_vec()));
             for &node in nodes {
                 match operation {
-                    Operation::Kill => self.is_running[node] = false,
-                    Operation::Wipe => (self.is_running[node], self.logs[node]) = (false, Vec::new()),
+                    Operation::Kill | Operation::Snapshot => self.is_running[node] = false,
+                    Operation::Wipe | Operation::Rollback => (self.is_running[node], self.logs[node]) = (false, Vec::new()),
                     Operation::Restart => self.is_running[node] = true,
                     _ => {}
                 }
@@ -130,10 +155,88 @@ impl Run {
         self.is_running[member_count..][..added_count].fill(true);
     }
 
+    /// Signs a roster version with the same members, and applies it at `node`.
+    pub fn change_roster(&mut self, node: usize) {
+        self.add_members(0);
+        self.simulation.apply_action(&Action::ApplyRoster { node });
+    }
+
+    /// Restarts `node` with a new key, and applies that roster version at another member.
+    pub fn rotate_key(&mut self, node: usize) {
+        self.simulation.apply_action(&Action::RotateKey { node });
+        self.simulation.apply_action(&Action::SpreadRoster);
+    }
+
+    /// Signs one roster version for each of `nodes`, and applies it at all running members.
+    pub fn revoke_members(&mut self, nodes: Range<usize>) {
+        nodes.for_each(|node| self.simulation.apply_action(&Action::Revoke { node }));
+    }
+
     /// Drops every packet for which `is_reachable(sender, receiver)` is false.
     pub fn set_reachability(&mut self, is_reachable: impl Fn(usize, usize) -> bool + Send + Sync + 'static) {
-        let filter = move |packet: &Packet| is_reachable(packet.sender.index(), packet.receiver.index());
-        self.simulation.set_packet_filter(Some(Box::new(filter)));
+        self.simulation.set_reachability(is_reachable);
+        self.simulation.apply_action(&Action::SuspendTimeLimits(Vec::new()));
+    }
+
+    pub fn pass_all_packets(&mut self) {
+        self.set_reachability(|_, _| true);
+    }
+
+    /// Drops every packet that `is_dropped`. The oracle counts that as an outage of `blocked_nodes`.
+    pub fn drop_packets(&mut self, blocked_nodes: &[usize], is_dropped: impl Fn(&Packet) -> bool + Send + Sync + 'static) {
+        let sent_messages = self.sent_messages.clone();
+        self.simulation.apply_action(&Action::SuspendTimeLimits(blocked_nodes.to_vec()));
+        self.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            if let (Class::Inject, Ok((message, _))) = (packet.class, Message::decode_prefix(packet.bytes.clone())) {
+                sent_messages.lock().insert(message.header().reference(), message);
+            }
+            !is_dropped(packet)
+        })));
+    }
+
+    /// Drops every packet that contains the payload of one of `publications`.
+    pub fn drop_publications(&mut self, blocked_nodes: &[usize], publications: &[u32]) {
+        let payloads = Vec::from_iter(publications.iter().map(|&index| self.simulation.scenario().generate_payload(index)));
+        self.drop_packets(blocked_nodes, move |packet| payloads.iter().any(|payload| contains_bytes(packet, payload)));
+    }
+
+    /// Returns, in the order of their slots, what senders have sent under [`Self::drop_packets`] since the last call.
+    pub fn take_sent_messages(&mut self) -> Vec<Message> {
+        std::mem::take(&mut *self.sent_messages.lock()).into_values().collect()
+    }
+
+    /// Makes the client of `node` publish an update now, and returns its index.
+    pub fn publish_update(&mut self, node: usize) -> u32 {
+        self.simulation.add_publication(node, 200, Vec::new())
+    }
+
+    /// Bypasses the simulated client, so the oracle checks only the rules that hold for any holder of the key.
+    pub fn publish_request(&mut self, node: usize, request: impl Into<PublishRequest>) -> Result<UpdateStatus, PublishError> {
+        self.simulation.apply_action(&Action::StealKey { node });
+        let now = self.simulation.get_node_time(node);
+        self.simulation.get_engine(node).publish(now, request)
+    }
+
+    /// Returns the latest answer that the client of `publication` has got.
+    pub fn get_response(&self, publication: u32) -> Option<Response> {
+        self.simulation.list_responses(publication).pop()
+    }
+
+    pub fn list_outbox_states(&mut self, node: usize) -> Vec<UpdateState> {
+        self.simulation.get_engine(node).list_outbox().iter().map(|entry| entry.status.state).collect()
+    }
+
+    pub fn count_pending(&mut self, node: usize) -> usize {
+        self.list_outbox_states(node).into_iter().filter(|&state| state == UpdateState::Pending).count()
+    }
+
+    pub fn list_failure_causes(&mut self, node: usize) -> Vec<FailureCause> {
+        let states = self.list_outbox_states(node).into_iter();
+        states.filter_map(|state| if let UpdateState::Failed(cause) = state { Some(cause) } else { None }).collect()
+    }
+
+    pub fn list_problem_kinds(&mut self, node: usize) -> Vec<&'static str> {
+        self.simulation.get_engine(node).get_status().problems.iter().map(Problem::kind).collect()
     }
 
     /// Signs `content` as the first message of an `incarnation` of `sender`, and sends it to every honest node.
@@ -150,12 +253,18 @@ impl Run {
 
     /// Signs `draft` and sends it to every honest node.
     pub fn inject_draft(&mut self, draft: Draft) -> MessageRef {
-        let slot = draft.slot;
-        let federation = self.simulation.roster().roster().federation;
-        let draft = Draft { federation, ..draft };
-        let message = draft.sign(&self.simulation.scenario().derive_key(slot.sender.index())).unwrap();
+        let message = self.sign_draft(draft);
         self.send_message(&message);
         message.header().reference()
+    }
+
+    /// Signs with the first key of the sender. If that is honest, the oracle counts the key as stolen.
+    pub fn sign_draft(&mut self, draft: Draft) -> Message {
+        let (node, federation) = (draft.slot.sender.index(), self.simulation.roster().roster().federation);
+        if self.simulation.scenario().is_honest(node) {
+            self.simulation.apply_action(&Action::StealKey { node });
+        }
+        Draft { federation, ..draft }.sign(&self.simulation.scenario().derive_key(node)).unwrap()
     }
 
     /// Sends `message` from its sender to every honest node.
@@ -167,7 +276,7 @@ impl Run {
         }
     }
 
-    /// Includes aliases.
+    /// Each header is that of the delivered slot, which may be a carrier.
     pub fn iter_deliveries(&self, node: usize) -> impl Iterator<Item = &Delivery> {
         self.logs[node].iter().filter_map(|entry| match &entry.body {
             EntryBody::Delivery(delivery) => Some(delivery),
@@ -180,13 +289,16 @@ impl Run {
         bodies.filter_map(|body| if let EntryBody::Gap(gap) = body { Some(*gap) } else { None }).collect()
     }
 
-    /// Returns the publication indexes that a client of `node` reads as messages, in log order. Excludes aliases.
+    /// Returns the publication indexes in the log of `node`, in order.
     pub fn list_publications(&self, node: usize) -> Vec<u32> {
-        let messages = self.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
-        messages.filter_map(get_publication_index).collect()
+        self.iter_deliveries(node).filter_map(get_publication_index).collect()
     }
 
-    /// Returns the first copy of `publication` in the log of `node`.
+    /// Returns the original of each record in the log of `node`, in order.
+    pub fn list_updates(&self, node: usize) -> Vec<MessageRef> {
+        self.iter_deliveries(node).map(|delivery| delivery.header.origin()).collect()
+    }
+
     #[track_caller]
     pub fn get_publication(&self, node: usize, publication: u32) -> &Delivery {
         let delivery = self.iter_deliveries(node).find(|delivery| get_publication_index(delivery) == Some(publication));
@@ -194,7 +306,50 @@ impl Run {
     }
 
     pub fn find_delivery(&self, node: usize, id: MessageId) -> Option<&Delivery> {
-        self.iter_deliveries(node).find(|delivery| delivery.header.id() == id)
+        self.iter_deliveries(node).find(|delivery| delivery.header.origin().id == id)
+    }
+
+    pub fn is_retained(&self, node: usize, id: MessageId) -> bool {
+        self.simulation.get_reader(node).find_by_id(id).unwrap().is_some()
+    }
+
+    /// Asserts that each of `nodes` has exactly the publications `expected`, in order, with one id each and no mark.
+    #[track_caller]
+    pub fn assert_publications(&self, nodes: impl IntoIterator<Item = usize>, expected: &[u32]) {
+        let mut ids = BTreeMap::new();
+        for node in nodes {
+            assert_eq!(self.list_publications(node), expected, "node {node} at {} ms", self.get_time_ms());
+            self.assert_no_marks(node);
+            for delivery in self.iter_deliveries(node) {
+                let (Some(index), id) = (get_publication_index(delivery), delivery.header.origin().id) else { continue };
+                assert_eq!(*ids.entry(index).or_insert(id), id, "node {node}, publication {index}");
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_no_marks(&self, node: usize) {
+        for Delivery { header, notes, .. } in self.iter_deliveries(node) {
+            assert!(!notes.is_late && notes.duplicate_of.is_none(), "node {node}, {:?}: {notes:?}", header.origin());
+        }
+    }
+
+    /// Asserts that the client of each of `publications` knows it as saved, with the id that `node` has delivered.
+    #[track_caller]
+    pub fn assert_saved(&self, node: usize, publications: &[u32]) {
+        for &index in publications {
+            let id = Id(self.get_publication(node, index).header.origin().id.0);
+            assert_eq!(self.get_response(index), Some(Response::Saved(id)), "publication {index}");
+        }
+    }
+
+    /// Asserts that the oracle finds no violation, and that the faults exceed only these limits of docs/promises.md.
+    #[track_caller]
+    pub fn finish(self, exceeded_limits: &[u8]) -> Report {
+        let report = self.simulation.finish();
+        assert!(report.violations.is_empty(), "limits {:?}: {:#?}", report.exceeded_limits, report.violations);
+        assert_eq!(report.exceeded_limits, exceeded_limits, "exceeded_limits");
+        report
     }
 
     fn read_logs(&mut self) {
@@ -214,4 +369,22 @@ impl Run {
 
 pub fn get_publication_index(delivery: &Delivery) -> Option<u32> {
     parse_content_type(delivery.header.content_type())
+}
+
+pub fn contains_bytes(packet: &Packet, bytes: &[u8]) -> bool {
+    memchr::memmem::find(&packet.bytes, bytes).is_some()
+}
+
+/// `text` is both the idempotency key and the payload.
+pub fn create_content(text: &str, links: &[MessageRef]) -> Content {
+    let (key_hash, payload) = (KeyHash::from_key(text.as_bytes()), text.to_owned().into());
+    Content { key_hash, payload, links: links.to_vec(), ..Content::default() }
+}
+
+/// Runs `check_case` for all `cases`, and names those that panic.
+#[track_caller]
+pub fn check_cases<T: Copy + Debug>(cases: impl IntoIterator<Item = T>, check_case: impl Fn(T)) {
+    let has_failed = |&case: &T| std::panic::catch_unwind(AssertUnwindSafe(|| check_case(case))).is_err();
+    let failed_cases = Vec::from_iter(cases.into_iter().filter(has_failed));
+    assert!(failed_cases.is_empty(), "failed_cases {failed_cases:?}");
 }

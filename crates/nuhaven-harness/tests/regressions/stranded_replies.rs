@@ -1,18 +1,15 @@
-//! A saved reply that too few members hold, while the sender of the message that it cites is offline.
+//! Saved replies between two senders that too few members hold after a roster change.
 
 use std::ops::Range;
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
-use nuhaven_harness::simulator::Action;
-use nuhaven_proto::types::MessageId;
+use nuhaven_oracle::{Failure, Response};
 
-use crate::script::{Run, Script, TOTALITY_MS};
+use crate::script::{ABANDON_TIMEOUT_MS, Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases};
 
 const REPLYING: usize = 0;
 const CITED: usize = 1;
 const LACKING: usize = 2;
-/// The longest time for which other updates wait behind such a reply.
-pub const HOLDER_TIMEOUT_MS: u64 = 600_000;
 
 /// Only [`REPLYING`] and the offline [`CITED`] hold publication 0 and its reply 1. With `later_at_ms`, [`REPLYING`] then
 /// publishes the unrelated publication 2.
@@ -25,7 +22,7 @@ fn strand_reply(later_at_ms: Option<u64>) -> Run {
     run.apply_operations(&[Partition], &Vec::from_iter(2..10));
     run.run_until(3000);
     run.apply_operations(&[Kill], &Vec::from_iter((10..30).chain([CITED])));
-    (10..30).for_each(|node| run.simulation.apply_action(&Action::Revoke { node }));
+    run.revoke_members(10..30);
     run.apply_operations(&[Heal], &[]);
     run.run_until(60_000);
     assert_eq!(run.list_publications(REPLYING)[..2], [0, 1], "precondition: the reply is saved");
@@ -35,49 +32,46 @@ fn strand_reply(later_at_ms: Option<u64>) -> Run {
 
 fn restart_cited_sender(run: &mut Run) {
     run.apply_operations(&[Restart], &[CITED]);
-    run.run_for(12 * TOTALITY_MS);
+    run.run_for(STALL_TIMEOUT_MS + 2 * TOTALITY_MS);
 }
 
 #[test]
 fn reply_precedes_a_later_update_if_the_cited_sender_returns_within_the_timeout() {
     let mut run = strand_reply(Some(30_000));
-    run.run_until(HOLDER_TIMEOUT_MS / 2);
+    run.run_until(ABANDON_TIMEOUT_MS / 2);
+    assert_eq!(run.list_problem_kinds(REPLYING), ["outbox_stalled"]);
     restart_cited_sender(&mut run);
-    assert_eq!(run.list_publications(LACKING), [0, 1, 2]);
+    run.assert_publications(0..10, &[0, 1, 2]);
+    run.finish(&[]);
 }
 
 #[test]
 fn reply_that_delays_no_other_update_waits_for_the_cited_sender_without_a_timeout() {
     let mut run = strand_reply(None);
-    run.run_until(2 * HOLDER_TIMEOUT_MS);
+    run.run_until(2 * ABANDON_TIMEOUT_MS);
     restart_cited_sender(&mut run);
-    assert_eq!(run.list_publications(LACKING), [0, 1]);
+    run.assert_publications(0..10, &[0, 1]);
+    run.finish(&[]);
 }
 
 #[test]
 fn reply_that_has_waited_for_the_timeout_delays_no_new_update() {
-    let mut run = strand_reply(Some(2 * HOLDER_TIMEOUT_MS));
-    run.run_until(2 * HOLDER_TIMEOUT_MS + TOTALITY_MS);
-    assert_eq!(run.list_publications(LACKING), [2]);
+    let mut run = strand_reply(Some(2 * ABANDON_TIMEOUT_MS));
+    run.run_until(2 * ABANDON_TIMEOUT_MS + TOTALITY_MS);
+    run.assert_publications([LACKING], &[2]);
+    run.finish(&[2]);
 }
 
 #[test]
-#[should_panic(expected = "known issue R19")]
-fn known_issue_r19_saved_reply_does_not_spread_if_the_cited_sender_returns_after_the_timeout() {
+fn update_behind_a_reply_to_an_offline_sender_fails_after_the_timeout() {
     let mut run = strand_reply(Some(30_000));
-    run.run_until(HOLDER_TIMEOUT_MS + 120_000);
-    restart_cited_sender(&mut run);
-    let publications = run.list_publications(LACKING);
-    assert!(publications.contains(&0) && publications.contains(&2), "precondition: the other updates spread");
-    assert!(publications.contains(&1), "known issue R19");
-}
-
-#[test]
-#[should_panic(expected = "known issue R23")]
-fn known_issue_r23_stranded_reply_delays_an_unrelated_update() {
-    let mut run = strand_reply(Some(30_000));
-    run.run_until(HOLDER_TIMEOUT_MS / 2);
-    assert!(run.list_publications(LACKING).contains(&2), "known issue R23");
+    run.run_until(ABANDON_TIMEOUT_MS + 120_000);
+    assert_eq!(run.get_response(2), Some(Response::Failed(Failure::UnknownLink)));
+    assert_eq!(run.list_problem_kinds(REPLYING), ["failed_updates"]);
+    let later = run.publish_update(REPLYING);
+    run.run_for(TOTALITY_MS);
+    run.assert_publications([LACKING], &[later]);
+    run.finish(&[2]);
 }
 
 /// Only [`REPLYING`], [`CITED`] and the killed nodes from 10 hold the first `count` publications, which alternate between the two.
@@ -109,93 +103,103 @@ fn run_until_stranded(script: &Script, count: u32, revoked_nodes: Range<usize>) 
     run.run_until(1000 * u64::from(count + 2));
     assert_eq!(run.list_publications(REPLYING).len(), count as usize, "precondition: the updates are saved");
     run.apply_operations(&[Kill], &Vec::from_iter(10..30));
-    revoked_nodes.for_each(|node| run.simulation.apply_action(&Action::Revoke { node }));
+    run.revoke_members(revoked_nodes);
     run.apply_operations(&[Heal], &[]);
     run
 }
 
-/// Returns when both senders have found the other's chain stranded, and most copies are still pending.
-fn run_until_copies_spread(run: &mut Run) {
-    while run.list_publications(LACKING).len() < 8 {
-        assert!(run.get_time_ms() < 300_000, "precondition: the first copies spread");
-        run.run_for(100);
-    }
+/// Returns when the first carriers of both senders are delivered, and most are still pending.
+fn wait_for_first_carriers(run: &mut Run) {
+    run.wait_until(300_000, 100, |run| run.list_publications(LACKING).len() >= 8);
+    assert!(run.list_publications(LACKING).len() < 25, "precondition: carriers are pending");
 }
 
-fn change_roster(run: &mut Run) {
-    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
-    run.simulation.apply_action(&Action::ApplyRoster { node: LACKING });
-}
-
-/// Asserts that nodes 0 to 9 have publications 0 to `end - 1` in order, and none marked `late`.
+/// Asserts that nodes 0 to 9 have publications 0 to `end - 1` in order.
 #[track_caller]
 fn assert_conversation(run: &Run, end: u32) {
-    for node in 0..10 {
-        assert_eq!(run.list_publications(node), Vec::from_iter(0..end), "node {node}");
-        let mut records = run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
-        assert!(records.all(|delivery| !delivery.notes.is_late), "node {node}");
-    }
+    run.assert_publications(0..10, &Vec::from_iter(0..end));
 }
 
 #[test]
 fn stranded_conversation_of_two_senders_spreads_within_a_minute() {
-    for has_links in [false, true] {
+    check_cases([false, true], |has_links| {
         let mut run = strand_conversation(30, has_links, 10..30, &[]);
         run.run_for(60_000);
-        assert_eq!(run.list_publications(LACKING).len(), 30, "has_links {has_links}");
-    }
+        assert_eq!(run.list_publications(LACKING).len(), 30);
+        run.finish(&[]);
+    });
 }
 
 #[test]
-#[should_panic(expected = "known issue R37")]
-fn known_issue_r37_long_stranded_conversation_reaches_the_incarnation_limit() {
+fn stranded_conversation_of_150_replies_spreads() {
     let mut run = strand_conversation(150, true, 10..30, &[]);
     run.run_for(300_000);
-    let spread_count = run.list_publications(LACKING).len();
-    assert!(spread_count > 100, "precondition: the first replies spread, but spread_count is {spread_count}");
-    assert_eq!(spread_count, 150, "known issue R37");
+    assert_conversation(&run, 150);
+    run.finish(&[]);
 }
 
 #[test]
-fn new_reply_to_a_stranded_conversation_waits_for_the_copy_of_its_link() {
-    let mut run = strand_conversation(30, true, 10..30, &[(79_000, REPLYING, &[29])]);
-    run.run_until(79_000);
-    assert!((3..25).contains(&run.list_publications(LACKING).len()), "precondition: the copies are spreading");
+fn stranded_conversation_blocks_neither_sender() {
+    let mut run = strand_conversation(5, true, 10..30, &[(30_000, REPLYING, &[]), (30_000, CITED, &[])]);
+    run.run_until(150_000);
+    assert!(run.get_publication(LACKING, 0).header.is_carrier(), "precondition: the conversation is stranded");
+    let mut publications = run.list_publications(LACKING);
+    publications[5..].sort_unstable();
+    assert_eq!(publications, Vec::from_iter(0..7));
+    run.finish(&[]);
+}
+
+#[test]
+fn new_reply_to_a_stranded_conversation_waits_for_the_carrier_of_its_link() {
+    let mut run = strand_conversation(30, true, 10..30, &[]);
+    wait_for_first_carriers(&mut run);
+    run.simulation.add_publication(REPLYING, 200, vec![29]);
     run.run_for(60_000);
     assert_conversation(&run, 31);
+    run.finish(&[]);
 }
 
 #[test]
-fn stranded_conversation_keeps_its_order_across_a_fault_between_two_copies() {
-    let faults: [fn(&mut Run); 5] = [
-        |run| run.apply_operations(&[Kill, Restart], &[REPLYING]),
-        |run| run.apply_operations(&[Kill, Restart], &Vec::from_iter(0..10)),
-        |run| run.apply_operations(&[Wipe, Restart], &[LACKING]),
-        change_roster,
-        |run| {
-            run.apply_operations(&[Partition], &[CITED]);
-            run.run_for(TOTALITY_MS);
-            run.apply_operations(&[Heal], &[]);
-        },
-    ];
-    for apply_fault in faults {
+fn stranded_conversation_keeps_its_order_across_a_fault_between_two_carriers() {
+    check_cases(["restart", "restart of all", "disk loss", "roster change", "partition"], |fault| {
         let mut run = strand_conversation(30, true, 10..30, &[]);
-        run_until_copies_spread(&mut run);
-        apply_fault(&mut run);
+        wait_for_first_carriers(&mut run);
+        match fault {
+            "restart" => run.apply_operations(&[Kill, Restart], &[REPLYING]),
+            "restart of all" => run.apply_operations(&[Kill, Restart], &Vec::from_iter(0..10)),
+            "disk loss" => run.apply_operations(&[Wipe, Restart], &[LACKING]),
+            "roster change" => run.change_roster(LACKING),
+            _ => {
+                run.apply_operations(&[Partition], &[CITED]);
+                run.run_for(TOTALITY_MS);
+                run.apply_operations(&[Heal], &[]);
+            }
+        }
         run.run_for(90_000);
         assert_conversation(&run, 30);
-    }
+        run.finish(if fault == "disk loss" { &[1, 2] } else { &[] });
+    });
 }
 
 #[test]
-fn stranded_conversation_keeps_its_order_if_its_holders_return_between_two_copies() {
+fn stranded_conversation_keeps_its_order_if_its_holders_return_between_two_carriers() {
     let mut run = strand_conversation(30, true, 12..30, &[]);
-    run_until_copies_spread(&mut run);
+    wait_for_first_carriers(&mut run);
     run.apply_operations(&[Restart], &[10, 11]);
     run.run_for(30_000);
-    let original = run.get_publication(REPLYING, 29).header.id();
-    assert!(run.find_delivery(LACKING, original).is_some(), "precondition: the originals spread");
     assert_conversation(&run, 30);
+    run.finish(&[]);
+}
+
+#[test]
+fn senders_of_a_stranded_conversation_later_publish_with_the_minimum_of_voters() {
+    let mut run = strand_conversation(44, true, 10..30, &[(600_000, LACKING, &[]), (600_000, REPLYING, &[])]);
+    run.run_until(590_000);
+    assert_conversation(&run, 44);
+    run.apply_operations(&[Kill], &[7, 8, 9]);
+    run.run_until(600_000 + TOTALITY_MS);
+    run.assert_saved(LACKING, &[44, 45]);
+    run.finish(&[]);
 }
 
 const PRUNED_REPLY_COUNT: u32 = 44;
@@ -204,74 +208,32 @@ fn list_replies(run: &Run, node: usize) -> Vec<u32> {
     run.list_publications(node).into_iter().filter(|&index| index < PRUNED_REPLY_COUNT).collect()
 }
 
-fn is_retained(run: &mut Run, node: usize, id: MessageId) -> bool {
-    run.simulation.get_reader(node).find_by_id(id).unwrap().is_some()
-}
-
-/// Returns when the other members' traffic has made both senders prune the originals of a stranded conversation.
-fn run_until_originals_are_pruned() -> Run {
-    let mut script = create_conversation(PRUNED_REPLY_COUNT, true);
-    script.prune_with_traffic(90_000, &[REPLYING, CITED]);
-    let mut run = run_until_stranded(&script, PRUNED_REPLY_COUNT, 10..30);
-    let last_id = run.get_publication(CITED, PRUNED_REPLY_COUNT - 1).header.id();
-    while is_retained(&mut run, REPLYING, last_id) || is_retained(&mut run, CITED, last_id) {
-        assert!(run.get_time_ms() < 300_000, "precondition: the senders prune the originals");
-        run.run_for(100);
-    }
-    run
-}
-
-/// `apply_fault` runs once the traffic has ended, while the last copies are pending.
-fn check_conversation_after_pruning(apply_fault: fn(&mut Run)) {
-    let mut run = run_until_originals_are_pruned();
-    run.run_for(TOTALITY_MS);
-    let spread_count = list_replies(&run, LACKING).len();
-    assert!((1..40).contains(&spread_count), "precondition: copies are pending, but spread_count is {spread_count}");
-    apply_fault(&mut run);
-    run.run_for(180_000);
-    for node in 0..10 {
-        assert_eq!(list_replies(&run, node), Vec::from_iter(0..PRUNED_REPLY_COUNT), "node {node}");
-    }
-}
-
+/// The other members' traffic makes both senders prune the records of a stranded conversation while they carry it.
 #[test]
-fn pending_copies_spread_after_their_originals_are_pruned() {
-    check_conversation_after_pruning(|_| {});
-}
-
-#[test]
-fn pending_copies_of_pruned_originals_survive_a_restart() {
-    check_conversation_after_pruning(|run| run.apply_operations(&[Kill, Restart], &[REPLYING, CITED]));
-}
-
-#[test]
-fn pending_copies_of_pruned_originals_survive_a_roster_change() {
-    check_conversation_after_pruning(change_roster);
-}
-
-#[test]
-#[should_panic(expected = "known issue R40")]
-fn known_issue_r40_stranded_reply_cannot_cite_a_pruned_copy() {
-    let mut run = run_until_originals_are_pruned();
-    run.apply_operations(&[Kill, Restart], &[REPLYING, CITED]);
-    run.run_for(180_000);
-    let replies = list_replies(&run, LACKING);
-    let last_index = *replies.last().expect("precondition: the first copies spread");
-    let copy_id = run.get_publication(LACKING, last_index).header.id();
-    let next_sender = [CITED, REPLYING][last_index as usize % 2];
-    let is_complete = replies.len() == PRUNED_REPLY_COUNT as usize;
-    assert!(is_complete || !is_retained(&mut run, next_sender, copy_id), "precondition: the cited copy is pruned");
-    assert!(is_complete, "known issue R40");
-}
-
-#[test]
-#[should_panic(expected = "known issue R41")]
-fn known_issue_r41_stranded_conversation_exhausts_the_echo_window() {
-    let mut run = strand_conversation(44, true, 10..30, &[(600_000, LACKING, &[]), (600_000, REPLYING, &[])]);
-    run.run_until(590_000);
-    assert_conversation(&run, 44);
-    run.apply_operations(&[Kill], &[7, 8, 9]);
-    run.run_until(660_000);
-    assert!(run.list_publications(LACKING).contains(&44), "precondition: another member's update is delivered");
-    assert!(run.list_publications(LACKING).contains(&45), "known issue R41");
+fn carriers_spread_after_the_records_of_their_updates_are_pruned() {
+    check_cases(["none", "restart", "immediate restart", "roster change"], |fault| {
+        let mut script = create_conversation(PRUNED_REPLY_COUNT, true);
+        script.options.retention_bytes_by_node.extend([REPLYING, CITED].map(|node| (node, 16 << 20)));
+        let mut run = run_until_stranded(&script, PRUNED_REPLY_COUNT, 10..30);
+        let last_id = run.get_publication(CITED, PRUNED_REPLY_COUNT - 1).header.id();
+        run.drop_publications(&Vec::from_iter(2..10), &[30]);
+        wait_for_first_carriers(&mut run);
+        for index in 0..320 {
+            run.simulation.add_publication(2 + index % 8, 65_000, Vec::new());
+            run.run_for(10);
+        }
+        run.wait_until(60_000, 100, |run| !run.is_retained(REPLYING, last_id) && !run.is_retained(CITED, last_id));
+        run.run_for(if fault == "immediate restart" { 0 } else { TOTALITY_MS });
+        match fault {
+            "none" => {}
+            "roster change" => run.change_roster(LACKING),
+            _ => run.apply_operations(&[Kill, Restart], &[REPLYING, CITED]),
+        }
+        run.pass_all_packets();
+        run.run_for(180_000);
+        for node in 0..10 {
+            assert_eq!(list_replies(&run, node), Vec::from_iter(0..PRUNED_REPLY_COUNT), "node {node}");
+        }
+        run.finish(&[4]);
+    });
 }
