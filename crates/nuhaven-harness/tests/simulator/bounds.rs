@@ -10,8 +10,6 @@ use nuhaven_proto::types::Votes;
 use crate::byzantine::{Attack, SENDER};
 use crate::support::{BYZANTINE, HONEST, Script};
 
-/// A fork is echoed only if its incarnation is well above the delivered ones.
-const INCARNATION_STEP: u32 = 1 << 16 | 1;
 /// So many open chains fill a key's window.
 const CHAINS_PER_WINDOW: u32 = 16;
 /// Above this number of versions, a node's stalled chains are compacted.
@@ -99,7 +97,7 @@ fn abandon_chain(attack: &mut Attack, incarnation: u32, length: usize) -> Vec<Me
 #[test]
 fn abandoned_chains_limit_no_ready_vote() {
     let mut attack = Attack::start(Script::new());
-    let chains = [2, 4, 6, 8].map(|rank| abandon_chain(&mut attack, rank * INCARNATION_STEP, 32));
+    let chains = [2, 4, 6, 8].map(|incarnation| abandon_chain(&mut attack, incarnation, 32));
     attack.withdraw_offers();
     for _ in 0..2 {
         attack.simulation.run_for(Duration::from_secs(45));
@@ -108,7 +106,7 @@ fn abandoned_chains_limit_no_ready_vote() {
         restart_node_0(&mut attack);
     }
     // Node 0 still delivers this sender's messages.
-    let message = attack.sign_message(10 * INCARNATION_STEP, 10, |_| ());
+    let message = attack.sign_message(10, 10, |_| ());
     let online = 0..attack.thresholds().echo_threshold.into();
     attack.simulation.apply_action(&Action::Trace(Kill, (online.end..HONEST.end).collect()));
     attack.offer_message(&message, online.clone());

@@ -3,7 +3,6 @@
 use nuhaven_harness::scenario::Operation::*;
 use nuhaven_harness::simulator::{Action, Packet, Simulation};
 use nuhaven_proto::engine::NodeState;
-use nuhaven_proto::message::Header;
 use nuhaven_proto::types::Class;
 use nuhaven_store::{ReadError, ReadOptions};
 
@@ -191,9 +190,9 @@ fn node_restored_from_a_backup_publishes_again_without_equivocating() {
     assert_eq!(simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
 }
 
-/// No quorum gets the copy that node 0 signs after its snapshot, and a second roster version makes that unusable.
+/// No quorum gets the carrier that node 0 signs after its snapshot, and a second roster version makes that unusable.
 #[test]
-fn restored_update_that_fails_is_delivered_once_after_a_retry() {
+fn restored_update_keeps_its_id_after_its_carrier_is_lost() {
     let mut simulation = Script::new().with_load(1000..1050, 0..1).start();
     let payload = simulation.scenario().generate_payload(0);
     simulation.set_packet_filter(Some(Box::new(move |packet| {
@@ -207,11 +206,12 @@ fn restored_update_that_fails_is_delivered_once_after_a_retry() {
     }
     simulation.apply_operation_at(6000, Rollback, [0]);
     simulation.apply_operation_at(7000, Restart, [0]);
-    let restored_timestamp = simulation.get_engine(0).list_pending()[0].timestamp_micros();
+    let original = simulation.get_engine(0).list_outbox()[0].status.reference.expect("precondition: it is signed");
     simulation.run_until_ms(15_000);
-    let is_copy = |header: &Header| header.timestamp_micros().abs_diff(restored_timestamp) < 1_000_000;
-    assert!(!simulation.get_engine(0).list_pending().iter().any(is_copy), "precondition: the restored update fails");
+    assert_eq!(simulation.count_deliveries(original.id), 0, "precondition: the update is pending");
     simulation.set_packet_filter(None);
+    simulation.wait_for_convergence();
+    assert_eq!(simulation.count_deliveries(original.id), HONEST.len());
     simulation.assert_all_delivered();
 }
 
@@ -286,7 +286,7 @@ fn sender_repairs_its_damaged_pending_message_instead_of_forking() {
 }
 
 #[test]
-fn sender_repairs_a_damaged_pending_message_before_signing_it_with_a_new_key() {
+fn sender_repairs_a_damaged_pending_message_before_carrying_it_with_a_new_key() {
     let mut script = Script::new().with_load(0..100, 0..1);
     script.publications[0].size = 65_536;
     let mut simulation = script.start();
@@ -316,22 +316,16 @@ fn wiped_sender_continues_the_pending_chain_that_its_peers_hold() {
     assert_eq!(simulation.assert_all_delivered().engine_counters.get("published_messages"), 2);
 }
 
+/// The peers hold the first message, and cannot serve it to its sender.
 #[test]
-fn retry_after_a_disk_loss_is_confirmed_as_the_copy_that_is_delivered_first() {
+fn retry_after_a_disk_loss_is_not_signed_while_peers_report_an_unknown_update() {
     let mut simulation = Script::new().with_load(0..50, 0..1).start();
     simulation.set_packet_filter(Some(Box::new(|packet| {
         !is_vote_for_other_node(packet) && (packet.receiver.index() != 0 || packet.class == Class::Control)
     })));
-    // Nodes echo a fork only if its incarnation is clearly later than the one that it skips.
     simulation.apply_at(500, Action::SetClock { node: 0, offset_micros: 3 * HOUR_MICROS });
     [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(500, operation, [0]));
-    while simulation.get_engine(0).get_status().outbox_messages == 0 {
-        assert!(simulation.now().as_millis() < 4500, "node 0 has not signed the retry");
-        simulation.run_for(std::time::Duration::from_millis(1));
-    }
-    // The second copy is signed. It leaves the node only after the others have delivered the first.
-    simulation.set_packet_filter(Some(Box::new(|packet| packet.sender.index() != 0)));
     simulation.run_until_ms(4500);
     simulation.set_packet_filter(None);
-    assert_eq!(simulation.assert_all_delivered().history_counters.get("duplicate_of_records"), HONEST.len() as u64);
+    assert_eq!(simulation.assert_all_delivered().engine_counters.get("published_messages"), 1);
 }

@@ -87,11 +87,12 @@ fn message_lost_with_a_newer_roster_does_not_supersede_saved_ones() {
     simulation.apply_at(0, Action::ApplyRoster { node: 0 });
     // The sender itself withholds the message, because no quorum has its roster version.
     simulation.run_until_ms(1000);
-    let engine = simulation.get_engine(0);
-    let (id, sender, receiver) = (engine.list_pending()[0].id(), MemberId(0), MemberId(1));
-    let message = engine.read_pending(id).unwrap();
+    let (engine, sender, receiver) = (simulation.get_engine(0), MemberId(0), MemberId(1));
+    let status = engine.list_outbox()[0].status;
+    let original = status.reference.expect("precondition: the update is signed");
+    let message = engine.read_original(original).unwrap();
     let route = Topology::new(simulation.roster().roster()).get_home_route(receiver) as u16;
-    let reroute = Some(Box::new(Reroute::sign(&simulation.scenario().derive_key(0), 2, id, route, 0)));
+    let reroute = Some(Box::new(Reroute::sign(&simulation.scenario().derive_key(0), 2, original.id, route, 0)));
     let bytes = RoutedMessage { message, reroute }.encode();
     simulation.inject_packet(simulator::Packet { sender, receiver, class: Class::Inject, bytes });
     [Wipe, Heal, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(2000, operation, [0]));

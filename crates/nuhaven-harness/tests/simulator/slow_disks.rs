@@ -140,7 +140,7 @@ fn decided_message_has_every_link_checked_after_a_restart() {
 }
 
 #[test]
-fn old_history_is_checked_for_links_forks_duplicates_and_equivocation() {
+fn old_history_is_checked_for_links_forks_and_equivocation() {
     let mut attack = Attack::start(create_script(SMALL_SEGMENT_SIZE));
     let first = attack.sign_message(1, 1, |_| {});
     let second = attack.sign_successor(&first);
@@ -167,7 +167,7 @@ fn old_history_is_checked_for_links_forks_duplicates_and_equivocation() {
         attack.simulation.run_for(Duration::from_secs(2));
     }
     let (_, delivery) = attack.simulation.get_reader(0).read_by_id(fork.header().id(), false).unwrap().unwrap();
-    assert_eq!(delivery.notes.duplicate_of, Some(reference.id));
+    assert_eq!(delivery.notes.duplicate_of, None, "a receiver reads no idempotency key");
 
     let bytes = attack.sign_message(1, 9, |_| {}).bytes().clone();
     for receiver in HONEST.map(|index| MemberId(index as u16)) {

@@ -1,11 +1,10 @@
-//! A node signs a pending message again if, and only if, one of its clients published it.
+//! A new key carries a pending update if, and only if, a client of its node has published it.
 
 use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot};
 use nuhaven_harness::scenario::format_content_type;
 use nuhaven_harness::simulator::Action;
-use nuhaven_proto::engine::PublishState;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
 
@@ -25,6 +24,7 @@ fn start_without_votes(pending_at_ms: u64) -> Attack {
     let mut attack = Attack::start(script);
     attack.simulation.run_until_ms(900);
     attack.drop_packets(is_vote_for_other_node);
+    attack.simulation.apply_action(&Action::StealKey { node: OWNER });
     attack
 }
 
@@ -50,8 +50,8 @@ fn get_next_slot(slot: Slot) -> Slot {
     slot.with_index(slot.index() + 1)
 }
 
-fn get_next_incarnation(slot: Slot) -> Slot {
-    Slot { sender: MemberId(OWNER as u16), seq: Seq::new(1, slot.seq.incarnation() + 1, 0) }
+fn get_next_term(slot: Slot) -> Slot {
+    Slot { sender: MemberId(OWNER as u16), seq: Seq::new(1, slot.seq.incarnation() + 2, 0) }
 }
 
 fn apply_operations(attack: &mut Attack, operations: &[Operation]) {
@@ -59,18 +59,25 @@ fn apply_operations(attack: &mut Attack, operations: &[Operation]) {
     attack.wait_for_votes();
 }
 
-/// The checker reports a delivered message that no client published as a violation of authenticity.
+fn list_publications(attack: &Attack, node: usize) -> Vec<Option<u32>> {
+    attack.simulation.list_deliveries(node).iter().map(|message| message.publication).collect()
+}
+
 fn assert_rotation_delivers_only_publications(mut attack: Attack) {
     attack.simulation.apply_action(&Action::RotateKey { node: OWNER });
     attack.simulation.apply_action(&Action::SpreadRoster);
     // The other nodes discard their echoes of the old key's messages.
     attack.simulation.run_for(Duration::from_secs(35));
     attack.simulation.set_packet_filter(None);
+    attack.simulation.wait_for_convergence();
+    for node in HONEST {
+        assert_eq!(list_publications(&attack, node), [0, 1, 2, 3, 4].map(Some), "node {node}");
+    }
     attack.simulation.assert_all_delivered();
 }
 
 #[test]
-fn forged_message_in_the_open_incarnation_is_not_signed_again() {
+fn forged_message_in_the_open_incarnation_is_not_carried() {
     let mut attack = start_without_votes(10_000);
     let forged = sign_with_stolen_key(&attack, get_next_slot);
     attack.offer_message(&forged, [OWNER]);
@@ -86,15 +93,15 @@ fn node_does_not_sign_a_slot_that_a_forged_message_occupies() {
     assert_eq!(attack.count_votes(&forged), [1, 0, 0]);
     attack.simulation.set_packet_filter(None);
     attack.simulation.wait_for_convergence();
-    let deliveries = attack.simulation.list_deliveries(OWNER);
-    assert_eq!(deliveries.iter().filter(|version| version.publication.is_some()).count(), 1 + PENDING_COUNT);
+    assert_eq!(list_publications(&attack, OWNER).into_iter().flatten().count(), 1 + PENDING_COUNT);
+    assert_eq!(attack.simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
 }
 
 #[test]
-fn forged_message_next_to_pending_ones_is_not_signed_again() {
+fn forged_message_next_to_pending_ones_is_not_carried() {
     for operations in [&[][..], &[Kill, Restart]] {
         let mut attack = start_without_votes(1000);
-        let forged = sign_with_stolen_key(&attack, get_next_incarnation);
+        let forged = sign_with_stolen_key(&attack, get_next_term);
         attack.offer_message(&forged, [OWNER]);
         assert_eq!(attack.count_votes(&forged), [1, 0, 0]);
         assert_eq!(attack.simulation.get_engine(OWNER).get_status().outbox_messages, PENDING_COUNT);
@@ -104,21 +111,20 @@ fn forged_message_next_to_pending_ones_is_not_signed_again() {
 }
 
 #[test]
-fn forged_message_that_recovery_pulls_from_peers_is_not_signed_again() {
+fn forged_message_that_recovery_pulls_from_peers_is_not_carried() {
     let mut attack = start_without_votes(6000);
-    let forged = sign_with_stolen_key(&attack, get_next_incarnation);
+    let forged = sign_with_stolen_key(&attack, get_next_term);
     attack.simulation.apply_action(&Action::Trace(Kill, vec![OWNER]));
     attack.offer_message(&forged, 0..10);
     attack.wait_for_votes();
     apply_operations(&mut attack, &[Restart]);
-    assert_eq!(attack.simulation.get_engine(OWNER).get_status().outbox_messages, PENDING_COUNT + 1);
-    let (engine, reference) = (attack.simulation.get_engine(OWNER), forged.header().reference());
-    assert_eq!(engine.find_pending(reference.id), Some((reference, PublishState::Restored)));
+    let status = attack.simulation.get_engine(OWNER).find_own_update(forged.header().id());
+    assert!(matches!(status, Ok(Some(_))), "precondition: the fence adopts the forged message; {status:?}");
     assert_rotation_delivers_only_publications(attack);
 }
 
 #[test]
-fn lost_message_that_a_client_publishes_again_is_signed_again() {
+fn lost_message_that_a_client_publishes_again_is_carried() {
     let mut attack = start_without_votes(1000);
     apply_operations(&mut attack, &[Snapshot, Restart]);
     apply_operations(&mut attack, &[Rollback, Restart]);
@@ -148,17 +154,16 @@ fn assert_rotation_delivers_displaced_messages_once(mut attack: Attack) {
     attack.simulation.run_for(Duration::from_secs(10));
     apply_operations(&mut attack, &[Kill, Restart]);
     for node in HONEST {
-        let publications =
-            Vec::from_iter(attack.simulation.list_deliveries(node).iter().map(|version| version.publication));
+        let publications = list_publications(&attack, node);
         assert_eq!(publications, [Some(0), None, None, Some(1), Some(2), Some(3), Some(4)], "node {node}");
     }
-    // Two originals are echoed and superseded, and one such message is released every 40 s.
-    attack.simulation.run_for(Duration::from_secs(35 + 2 * 40));
+    attack.simulation.run_for(Duration::from_secs(35));
     assert_eq!(attack.simulation.get_reader(OWNER).get_statistics().open_message_count, 0);
+    attack.simulation.assert_all_delivered();
 }
 
 #[test]
-fn displaced_messages_stay_pending_until_a_new_key_signs_them() {
+fn displaced_messages_stay_pending_until_a_new_key_carries_them() {
     let mut attack = displace_pending_messages([KeyHash([1; 16]), KeyHash([2; 16])]);
     for operations in [&[][..], &[Kill, Restart]] {
         apply_operations(&mut attack, operations);
@@ -169,7 +174,7 @@ fn displaced_messages_stay_pending_until_a_new_key_signs_them() {
 }
 
 #[test]
-fn messages_displaced_during_recovery_are_signed_again() {
+fn messages_displaced_during_recovery_are_carried() {
     assert_rotation_delivers_displaced_messages_once(displace_pending_messages([KeyHash([1; 16]), KeyHash([2; 16])]));
 }
 
@@ -180,7 +185,7 @@ fn forged_message_with_a_copied_idempotency_key_replaces_no_pending_one() {
 }
 
 #[test]
-fn message_is_not_signed_a_third_time_after_its_replacement_is_pruned() {
+fn update_is_not_carried_again_after_its_record_is_pruned() {
     let script = Script::new().with_load(1000..1200, OWNER..OWNER + 1).with_load(6000..9000, 1..4);
     let mut simulation = script.with_retention(3000).start();
     simulation.set_packet_filter(Some(Box::new(|packet| packet.sender.index() != OWNER)));
@@ -188,12 +193,13 @@ fn message_is_not_signed_a_third_time_after_its_replacement_is_pruned() {
     simulation.apply_action(&Action::SpreadRoster);
     simulation.set_packet_filter(None);
     simulation.run_until_ms(15_000);
-    // The new key signs one copy of each message.
-    let replacement = simulation.list_deliveries(OWNER).pop().unwrap();
-    assert_eq!(simulation.get_engine(OWNER).get_status().counters.published_messages, PENDING_COUNT as u64);
-    assert_eq!(simulation.get_reader(OWNER).find_by_id(replacement.id).unwrap(), None);
+    let last = simulation.list_deliveries(OWNER).pop().unwrap();
+    let counters = simulation.get_engine(OWNER).get_counters();
+    assert_eq!((counters.published_messages, counters.carried_messages), (0, PENDING_COUNT as u64));
+    assert_eq!(simulation.get_reader(OWNER).find_by_id(last.id).unwrap(), None);
     [Kill, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(15_000, operation, [OWNER]));
     simulation.run_until_ms(20_000);
-    assert_eq!(simulation.get_engine(OWNER).get_status().counters.published_messages, 0);
+    let counters = simulation.get_engine(OWNER).get_counters();
+    assert_eq!((counters.published_messages, counters.carried_messages), (0, 0));
     simulation.assert_all_delivered();
 }
