@@ -201,7 +201,7 @@ impl Attack {
         nodes: impl IntoIterator<Item = usize> + Clone,
     ) {
         let probe =
-            wire::Packet::Probe(Probe { nonce: 0, roster: Default::default(), stream: 0, is_recovering: false });
+            wire::Packet::Probe(Probe { nonce: 0, roster: Default::default(), stream: 0 });
         for pair @ (voter, node) in
             voters.into_iter().flat_map(|voter| nodes.clone().into_iter().map(move |node| (voter, node)))
         {

@@ -2,9 +2,10 @@
 
 use nuhaven_harness::scenario::Operation::*;
 use nuhaven_harness::simulator::{self, Action};
+use nuhaven_proto::message::Draft;
 use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, MemberId};
-use nuhaven_proto::wire::{Packet, ProbeReply, Reroute, RoutedMessage};
+use nuhaven_proto::wire::{Packet, ProbeReply};
 
 use crate::support::{BYZANTINE, HONEST, NODE_COUNT, Script, SimulationExt};
 
@@ -66,7 +67,7 @@ fn revoked_node_obtains_the_revoking_roster_and_nothing_else() {
     simulation.set_packet_filter(Some(Box::new(|packet| {
         let is_roster_packet = matches!(
             Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control),
-            Some(Packet::Roster(_) | Packet::ProbeReply(ProbeReply { position: None, latest_header: None, .. }))
+            Some(Packet::Roster(_) | Packet::ProbeReply(ProbeReply { position: None, .. }))
         );
         assert!(is_roster_packet || packet.receiver.index() != REVOKED, "{packet:?}");
         true
@@ -85,15 +86,13 @@ fn message_lost_with_a_newer_roster_does_not_supersede_saved_ones() {
     simulation.apply_operation_at(0, Partition, [0, 1, NODE_COUNT]);
     simulation.apply_at(0, Action::Join);
     simulation.apply_at(0, Action::ApplyRoster { node: 0 });
-    // The sender itself withholds the message, because no quorum has its roster version.
+    // The sender withholds its message, because no quorum has its roster version. The test sends one in that slot.
     simulation.run_until_ms(1000);
-    let (engine, sender, receiver) = (simulation.get_engine(0), MemberId(0), MemberId(1));
-    let status = engine.list_outbox()[0].status;
-    let original = status.reference.expect("precondition: the update is signed");
-    let message = engine.read_original(original).unwrap();
-    let route = Topology::new(simulation.roster().roster()).get_home_route(receiver) as u16;
-    let reroute = Some(Box::new(Reroute::sign(&simulation.scenario().derive_key(0), 2, original.id, route, 0)));
-    let bytes = RoutedMessage { message, reroute }.encode();
+    let slot = simulation.get_engine(0).list_outbox()[0].status.reference.expect("precondition: it is signed").slot;
+    let (roster, sender, receiver) = (simulation.roster().roster(), MemberId(0), MemberId(1));
+    let route_hint = Topology::new(roster).get_home_route(receiver) as u16;
+    let draft = Draft { federation: roster.federation, slot, route_hint, ..Draft::default() };
+    let bytes = draft.sign(&simulation.scenario().derive_key(0)).unwrap().bytes().clone();
     simulation.inject_packet(simulator::Packet { sender, receiver, class: Class::Inject, bytes });
     [Wipe, Heal, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(2000, operation, [0]));
     simulation.apply_operation_at(2000, Partition, witnesses);
