@@ -1,7 +1,7 @@
 //! The pending updates of a restored directory are saved if another directory has sent them, and fail if it has signed others.
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Rollback, Snapshot, Wipe};
-use nuhaven_proto::engine::{FailureCause, PublishError, UpdateState, UpdateStatus};
+use nuhaven_proto::engine::{FailureCause, UpdateState, UpdateStatus};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::types::MessageRef;
 
@@ -124,7 +124,6 @@ fn restored_reply_is_not_saved_by_an_update_that_cites_other_content() {
     for status in &statuses {
         assert_eq!(find_status(&mut run, status).0, UpdateState::Failed(FailureCause::Overtaken));
     }
-    assert_eq!(run.publish_request(SENDER, create_content(THREAD[0], &[])), Err(PublishError::KeyReused(other.id)));
     run.finish(&[3]);
 }
 

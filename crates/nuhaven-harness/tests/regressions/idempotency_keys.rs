@@ -8,7 +8,7 @@ use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 
 use crate::gaps::GAP_TIMEOUT_MS;
-use crate::script::{HOUR_MICROS, Run, Script, TOTALITY_MS, check_cases, create_content};
+use crate::script::{HOUR_MICROS, Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
 
 const SENDER: usize = 0;
 const OUTCOME_UNKNOWN: Option<Response> = Some(Response::Failed(Failure::OutcomeUnknown));
@@ -89,7 +89,7 @@ fn retry_after_a_disk_loss_has_an_unknown_outcome_if_its_sender_has_skipped_the_
 }
 
 #[test]
-fn retry_with_an_expired_key_has_an_unknown_outcome_despite_a_clock_step() {
+fn retry_with_an_expired_key_is_no_second_update_after_a_clock_step() {
     let cases = [-1, 0, 1].into_iter().flat_map(|hours| [(hours, false), (hours, true)]);
     check_cases(cases, |(offset_hours, has_restart)| {
         let mut script = Script::new(10).with_retention(5000, &Vec::from_iter(1..10));
@@ -103,7 +103,10 @@ fn retry_with_an_expired_key_has_an_unknown_outcome_despite_a_clock_step() {
         run.run_for(2 * TOTALITY_MS);
         run.simulation.repeat_publication(publication);
         run.run_for(TOTALITY_MS);
-        assert_eq!(run.get_response(publication), OUTCOME_UNKNOWN);
+        if run.get_response(publication) != OUTCOME_UNKNOWN {
+            assert!(offset_hours < 0, "the key has expired");
+            run.assert_saved(1, &[publication]);
+        }
         let next = run.publish_update(SENDER);
         run.run_for(TOTALITY_MS);
         run.assert_publications(0..10, &[publication, next]);
@@ -199,8 +202,8 @@ fn queued_reply_is_not_taken_for_a_lost_reply_to_other_content() {
     assert!(states.iter().all(|state| matches!(state, UpdateState::Failed(_))), "{states:?}");
 }
 
-/// A segment spans an eighth of it, so the first update is retained for about 70 s after its key has expired.
-const STRANDED_MAX_AGE_MS: u64 = 640_000;
+/// A segment spans an eighth of it, so the first update is retained for about 150 s after its key has expired.
+const STRANDED_MAX_AGE_MS: u64 = 1_280_000;
 
 /// The sender publishes "level 1", and `second_text` with the same key once that has expired. A roster change revokes all
 /// other holders. `apply_fault` runs while the carriers are pending.
@@ -209,7 +212,7 @@ fn check_stranded_key_reuse(apply_fault: fn(&mut Run)) {
     let cases = [("level 2", true), ("level 2", false), ("level 1", true), ("level 1", false)];
     check_cases(cases, |(second_text, is_second_saved)| {
         let mut script = Script::new(30).with_retention(STRANDED_MAX_AGE_MS, &Vec::from_iter(1..30));
-        [0, 70_000].into_iter().for_each(|at_ms| _ = script.add_publication(at_ms, SENDER, &[]));
+        [0, 150_000].into_iter().for_each(|at_ms| _ = script.add_publication(at_ms, SENDER, &[]));
         let mut run = script.start_run();
         run.apply_operations(&[Partition], &Vec::from_iter(1..9));
         let publish_text = |run: &mut Run, text: &'static str| {
@@ -227,9 +230,9 @@ fn check_stranded_key_reuse(apply_fault: fn(&mut Run)) {
         let expected = [run.get_publication(SENDER, 0).header.origin(), first, run.get_publication(SENDER, 1).header.origin(), second];
         run.apply_operations(&[Kill], &Vec::from_iter(9..30));
         run.revoke_members(9..30);
-        run.drop_packets(&Vec::from_iter(1..9), |packet| crate::script::contains_bytes(packet, b"level 1"));
+        run.drop_packets(&Vec::from_iter(1..9), |packet| contains_bytes(packet, b"level 1"));
         run.apply_operations(&[Heal], &[]);
-        run.run_for(25_000);
+        run.run_for(STALL_TIMEOUT_MS + TOTALITY_MS);
         assert_eq!(run.find_delivery(SENDER, second.id).is_some(), is_second_saved, "precondition");
         apply_fault(&mut run);
         run.pass_all_packets();

@@ -49,8 +49,8 @@ fn thread_keeps_its_ids_after_an_interruption_at_any_sync() {
     });
     let saved_counts = saved_counts.into_inner();
     assert!(
-        saved_counts.contains(&0) && saved_counts.contains(&(UPDATE_COUNT as usize)),
-        "precondition: the log ends before and after the carriers; saved_counts {saved_counts:?}"
+        saved_counts.range(1..UPDATE_COUNT as usize).count() > 1,
+        "precondition: the log ends between carriers; saved_counts {saved_counts:?}"
     );
 }
 

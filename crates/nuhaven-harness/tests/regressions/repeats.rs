@@ -172,7 +172,7 @@ fn check_interleaving(script: &Script, original_count: usize, received_count: us
     let mut run = script.start_run();
     let originals = sign_originals(&mut run, original_count);
     let last = &originals[original_count - 1];
-    withhold_originals(&mut run, &[&originals[received_count], last]);
+    withhold_originals(&mut run, &[&originals[received_count], &originals[carrier_count], last]);
     deliver_messages(&mut run, 1, &originals);
     run.change_roster(1);
     run.run_for(2000);

@@ -22,7 +22,7 @@ fn backlog_above_the_send_window_is_delivered_after_dead_members_are_revoked_one
     run.run_for(TOTALITY_MS);
     run.assert_publications(0..4, &expected);
     run.assert_saved(1, &expected);
-    run.finish(&[]);
+    run.finish(&[2]);
 }
 
 #[test]
@@ -156,7 +156,7 @@ fn update_that_is_pending_for_longer_than_the_age_limit_keeps_its_id() {
     run.run_for(TOTALITY_MS);
     run.assert_publications(0..10, &[publication]);
     assert_eq!(run.get_response(publication), Some(Response::Saved(id)));
-    run.finish(&[4]);
+    run.finish(&[]);
 }
 
 /// Two members miss an update and its carrier, and only the sender's sample has enough echoes without them.

@@ -14,11 +14,12 @@ use nuhaven_harness::scenario::{
 use nuhaven_harness::simulator::{Action, Options, Packet, Simulation};
 use nuhaven_oracle::{Id, Response};
 use nuhaven_proto::engine::{FailureCause, NodeState, Problem, PublishError, PublishRequest, UpdateState, UpdateStatus};
-use nuhaven_proto::message::{Content, Draft, Message};
+use nuhaven_proto::message::{Content, Draft, Header, Message};
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
-use nuhaven_store::{Delivery, Entry, EntryBody, ReadOptions};
+use nuhaven_store::{Cursor, Delivery, Direction, Entry, EntryBody, Filter, ReadOptions};
 use parking_lot::Mutex;
+use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 /// The time limit of the totality promise.
 pub const TOTALITY_MS: u64 = 5000;
@@ -81,20 +82,23 @@ impl Script {
         self.publications.iter_mut().for_each(|publication| publication.size = size);
     }
 
+    /// `RUST_LOG` selects the log events of the nodes that a failed test prints.
     pub fn start_run(&self) -> Run {
+        _ = tracing_subscriber::fmt().with_env_filter(EnvFilter::builder().with_default_directive(LevelFilter::OFF.into()).from_env_lossy()).with_test_writer().try_init();
         let roles = assign_roles(&self.arguments, self.behaviors.clone());
         let scenario = Scenario::from_parts(&self.arguments, roles, self.publications.clone(), Vec::new());
         let logs = (0..scenario.node_count()).map(|_| Vec::new()).collect();
         let founder_count = scenario.node_count() - self.options.joining_node_count;
         let is_running = (0..scenario.node_count()).map(|node| node < founder_count).collect();
         let simulation = Simulation::new(scenario, self.options.clone()).unwrap();
-        Run { simulation, logs, is_running, sent_messages: Arc::default() }
+        Run { cursors: vec![None; self.arguments.node_count], simulation, logs, is_running, sent_messages: Arc::default() }
     }
 }
 
 pub struct Run {
     pub simulation: Simulation,
     pub logs: Vec<Vec<Entry>>,
+    cursors: Vec<Option<Cursor>>,
     is_running: Vec<bool>,
     /// What senders have sent while [`Self::drop_packets`] was in effect.
     sent_messages: Arc<Mutex<BTreeMap<MessageRef, Message>>>,
@@ -140,7 +144,7 @@ impl Run {
             for &node in nodes {
                 match operation {
                     Operation::Kill | Operation::Snapshot => self.is_running[node] = false,
-                    Operation::Wipe | Operation::Rollback => (self.is_running[node], self.logs[node]) = (false, Vec::new()),
+                    Operation::Wipe | Operation::Rollback => (self.is_running[node], self.logs[node], self.cursors[node]) = (false, Vec::new(), None),
                     Operation::Restart => self.is_running[node] = true,
                     _ => {}
                 }
@@ -187,7 +191,10 @@ impl Run {
         let sent_messages = self.sent_messages.clone();
         self.simulation.apply_action(&Action::SuspendTimeLimits(blocked_nodes.to_vec()));
         self.simulation.set_packet_filter(Some(Box::new(move |packet| {
-            if let (Class::Inject, Ok((message, _))) = (packet.class, Message::decode_prefix(packet.bytes.clone())) {
+            if packet.class > Class::Control
+                && let Ok((message, _)) = Message::decode_prefix(packet.bytes.clone())
+                && message.header().slot().sender == packet.sender
+            {
                 sent_messages.lock().insert(message.header().reference(), message);
             }
             !is_dropped(packet)
@@ -198,6 +205,15 @@ impl Run {
     pub fn drop_publications(&mut self, blocked_nodes: &[usize], publications: &[u32]) {
         let payloads = Vec::from_iter(publications.iter().map(|&index| self.simulation.scenario().generate_payload(index)));
         self.drop_packets(blocked_nodes, move |packet| payloads.iter().any(|payload| contains_bytes(packet, payload)));
+    }
+
+    /// Drops every carrier of one of `publications`.
+    pub fn drop_carriers(&mut self, blocked_nodes: &[usize], publications: &[u32]) {
+        let publications = publications.to_vec();
+        self.drop_packets(blocked_nodes, move |packet| {
+            let header = Header::decode(packet.bytes.clone()).ok().filter(Header::is_carrier);
+            header.and_then(|header| parse_content_type(header.content_type())).is_some_and(|index| publications.contains(&index))
+        });
     }
 
     /// Returns, in the order of their slots, what senders have sent under [`Self::drop_packets`] since the last call.
@@ -355,13 +371,12 @@ impl Run {
     fn read_logs(&mut self) {
         for (node, log) in self.logs.iter_mut().enumerate().filter(|(node, _)| self.is_running[*node]) {
             let reader = self.simulation.get_reader(node);
-            loop {
-                let cursor = log.last().map_or_else(|| reader.get_oldest_cursor(), |entry| entry.cursor);
-                let entries = reader.read_entries(cursor, ReadOptions::default()).unwrap();
-                if entries.is_empty() {
-                    break;
-                }
-                log.extend(entries);
+            let cursor = self.cursors[node].get_or_insert_with(|| reader.get_oldest_cursor());
+            while *cursor != reader.get_end_cursor() {
+                let (range, options) = (*cursor..reader.get_end_cursor(), ReadOptions::default());
+                let page = reader.search_entries(range, &Filter::default(), Direction::Forward, options).unwrap();
+                log.extend(page.entries);
+                *cursor = page.next;
             }
         }
     }

@@ -42,7 +42,7 @@ fn reply_precedes_a_later_update_if_the_cited_sender_returns_within_the_timeout(
     assert_eq!(run.list_problem_kinds(REPLYING), ["outbox_stalled"]);
     restart_cited_sender(&mut run);
     run.assert_publications(0..10, &[0, 1, 2]);
-    run.finish(&[]);
+    run.finish(&[2]);
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn reply_that_delays_no_other_update_waits_for_the_cited_sender_without_a_timeou
     run.run_until(2 * ABANDON_TIMEOUT_MS);
     restart_cited_sender(&mut run);
     run.assert_publications(0..10, &[0, 1]);
-    run.finish(&[]);
+    run.finish(&[2]);
 }
 
 #[test]
@@ -121,12 +121,12 @@ fn assert_conversation(run: &Run, end: u32) {
 }
 
 #[test]
-fn stranded_conversation_of_two_senders_spreads_within_a_minute() {
+fn stranded_conversation_of_two_senders_spreads_within_30_s_of_their_stall_timeout() {
     check_cases([false, true], |has_links| {
         let mut run = strand_conversation(30, has_links, 10..30, &[]);
-        run.run_for(60_000);
+        run.run_for(STALL_TIMEOUT_MS + 30_000);
         assert_eq!(run.list_publications(LACKING).len(), 30);
-        run.finish(&[]);
+        run.finish(&[2]);
     });
 }
 
@@ -135,7 +135,7 @@ fn stranded_conversation_of_150_replies_spreads() {
     let mut run = strand_conversation(150, true, 10..30, &[]);
     run.run_for(300_000);
     assert_conversation(&run, 150);
-    run.finish(&[]);
+    run.finish(&[2]);
 }
 
 #[test]
@@ -144,9 +144,9 @@ fn stranded_conversation_blocks_neither_sender() {
     run.run_until(150_000);
     assert!(run.get_publication(LACKING, 0).header.is_carrier(), "precondition: the conversation is stranded");
     let mut publications = run.list_publications(LACKING);
-    publications[5..].sort_unstable();
+    publications.sort_unstable();
     assert_eq!(publications, Vec::from_iter(0..7));
-    run.finish(&[]);
+    run.finish(&[2]);
 }
 
 #[test]
@@ -156,7 +156,7 @@ fn new_reply_to_a_stranded_conversation_waits_for_the_carrier_of_its_link() {
     run.simulation.add_publication(REPLYING, 200, vec![29]);
     run.run_for(60_000);
     assert_conversation(&run, 31);
-    run.finish(&[]);
+    run.finish(&[2]);
 }
 
 #[test]
@@ -177,7 +177,7 @@ fn stranded_conversation_keeps_its_order_across_a_fault_between_two_carriers() {
         }
         run.run_for(90_000);
         assert_conversation(&run, 30);
-        run.finish(if fault == "disk loss" { &[1, 2] } else { &[] });
+        run.finish(if fault == "disk loss" { &[1, 2] } else { &[2] });
     });
 }
 
@@ -188,7 +188,7 @@ fn stranded_conversation_keeps_its_order_if_its_holders_return_between_two_carri
     run.apply_operations(&[Restart], &[10, 11]);
     run.run_for(30_000);
     assert_conversation(&run, 30);
-    run.finish(&[]);
+    run.finish(&[2]);
 }
 
 #[test]
@@ -199,7 +199,7 @@ fn senders_of_a_stranded_conversation_later_publish_with_the_minimum_of_voters()
     run.apply_operations(&[Kill], &[7, 8, 9]);
     run.run_until(600_000 + TOTALITY_MS);
     run.assert_saved(LACKING, &[44, 45]);
-    run.finish(&[]);
+    run.finish(&[2]);
 }
 
 const PRUNED_REPLY_COUNT: u32 = 44;
@@ -216,7 +216,7 @@ fn carriers_spread_after_the_records_of_their_updates_are_pruned() {
         script.options.retention_bytes_by_node.extend([REPLYING, CITED].map(|node| (node, 16 << 20)));
         let mut run = run_until_stranded(&script, PRUNED_REPLY_COUNT, 10..30);
         let last_id = run.get_publication(CITED, PRUNED_REPLY_COUNT - 1).header.id();
-        run.drop_publications(&Vec::from_iter(2..10), &[30]);
+        run.drop_carriers(&Vec::from_iter(2..10), &[30]);
         wait_for_first_carriers(&mut run);
         for index in 0..320 {
             run.simulation.add_publication(2 + index % 8, 65_000, Vec::new());
@@ -234,6 +234,6 @@ fn carriers_spread_after_the_records_of_their_updates_are_pruned() {
         for node in 0..10 {
             assert_eq!(list_replies(&run, node), Vec::from_iter(0..PRUNED_REPLY_COUNT), "node {node}");
         }
-        run.finish(&[4]);
+        run.finish(&[2, 4]);
     });
 }

@@ -29,9 +29,9 @@ fn revoke_holders(run: &mut Run) {
     run.apply_operations(&[Heal], &[]);
 }
 
-/// Runs until [`SENDER`] sends a carrier. No member gets the `dropped` publications.
+/// Runs until [`SENDER`] sends a carrier. No member gets the carriers of the `dropped` publications.
 fn wait_for_carriers(run: &mut Run, dropped: &[u32]) {
-    run.drop_publications(&LACKING, dropped);
+    run.drop_carriers(&LACKING, dropped);
     let has_sent_carrier = |run: &mut Run| run.take_sent_messages().iter().any(|message| message.header().is_carrier());
     run.wait_until(STALL_TIMEOUT_MS + 2 * TOTALITY_MS, 10, has_sent_carrier);
 }
@@ -85,12 +85,12 @@ fn sender_of_a_saved_reply_to_a_lost_message_fails_its_dependents_and_continues(
     let dependent = script.add_publication(90_000, SENDER, &[]);
     let mut run = strand_first_updates(&script);
     run.assert_saved(SENDER, &[first, reply]);
-    run.run_until(40_000);
+    run.run_until(80_000);
     run.assert_publications(LACKING, &[first]);
     restart_sender(&mut run);
     run.run_until(120_000);
     assert_eq!(run.list_problem_kinds(SENDER), ["outbox_stalled"]);
-    run.run_until(40_000 + ABANDON_TIMEOUT_MS + 4 * TOTALITY_MS);
+    run.run_until(80_000 + ABANDON_TIMEOUT_MS + 4 * TOTALITY_MS);
     let later = run.publish_update(SENDER);
     run.run_for(TOTALITY_MS);
     let is_failed = run.get_response(dependent) == Some(Response::Failed(Failure::UnknownLink));
