@@ -9,8 +9,7 @@ use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{Class, MemberId, MessageId, Seq, Slot};
 use nuhaven_proto::wire;
 
-use crate::gaps::GAP_TIMEOUT_MS;
-use crate::script::{Run, Script, TOTALITY_MS};
+use crate::script::{HIGH_INCARNATION, Run, Script, TOTALITY_MS};
 
 /// Only nodes below `founder_count` are in roster version 1.
 fn create_script(founder_count: usize, node_count: usize) -> Script {
@@ -80,7 +79,7 @@ fn new_members_record_a_gap_for_pruned_history_and_get_the_retained_updates() {
         assert_eq!(run.simulation.get_reader(node).find_by_id(id).unwrap(), None, "precondition: it is pruned");
     }
     enrol_members(&mut run, 4);
-    run.run_for(GAP_TIMEOUT_MS / 2);
+    run.run_until(160_000 + TOTALITY_MS);
     for node in 4..8 {
         let mut publications = run.list_publications(node);
         publications.sort_unstable();
@@ -95,7 +94,7 @@ fn new_members_record_a_gap_for_pruned_history_and_get_the_retained_updates() {
 fn grow_federation(payload: &'static str) -> (Run, MessageId) {
     let mut run = create_script(3, 16).start_run();
     run.run_for(1000);
-    let message = run.inject_message(0, 1, Content { payload: payload.into(), ..Content::default() });
+    let message = run.inject_message(0, HIGH_INCARNATION, Content { payload: payload.into(), ..Content::default() });
     for added_count in [3, 4, 5] {
         run.run_for(TOTALITY_MS);
         enrol_members(&mut run, added_count);
@@ -164,7 +163,7 @@ fn count_delivered_descendants(rotates_key: bool) -> usize {
     let link = Draft { federation, slot: create_slot(version), ..Draft::default() };
     let link = link.sign(&run.simulation.scenario().derive_key(BYZANTINE)).unwrap();
     let link_reference = link.header().reference();
-    let forged = run.inject_message(0, 1, Content { links: vec![link_reference], ..Content::default() });
+    let forged = run.inject_message(0, HIGH_INCARNATION, Content { links: vec![link_reference], ..Content::default() });
     let successor = run.inject_successor(forged, Content { payload: "successor".into(), ..Content::default() });
     run.run_for(TOTALITY_MS);
     if rotates_key {

@@ -8,9 +8,8 @@ use nuhaven_proto::wire;
 
 use crate::script::{Script, TOTALITY_MS};
 
-/// A node keeps a voter's echoes for only one unknown chain per sender.
 #[test]
-fn echoes_that_precede_two_incarnations_of_their_sender_are_counted() {
+fn updates_around_a_restart_are_delivered_by_the_minimum_of_voters_once_payloads_pass() {
     let mut script = Script::new(10).with_byzantine(8..10, "silent");
     let expected = [100, 2000].map(|at_ms| script.add_publication(at_ms, 0, &[]));
     let mut run = script.start_run();
@@ -19,7 +18,7 @@ fn echoes_that_precede_two_incarnations_of_their_sender_are_counted() {
     run.run_until(1000);
     run.apply_operations(&[Kill, Restart], &[0]);
     run.run_until(4000);
-    assert_eq!(run.list_outbox_states(0).len(), 2, "precondition: both updates are in the outbox");
+    assert_eq!(run.count_pending(0), 1, "precondition: the first update is pending, and delays the fence");
     run.simulation.set_packet_filter(None);
     run.run_for(2 * TOTALITY_MS);
     for node in 0..7 {

@@ -27,6 +27,8 @@ pub const TOTALITY_MS: u64 = 5000;
 pub const STALL_TIMEOUT_MS: u64 = 60_000;
 /// After this voting time, a sender fails the updates that depend on a message with too few holders.
 pub const ABANDON_TIMEOUT_MS: u64 = 600_000;
+/// An incarnation of originals above every term that an honest node chooses.
+pub const HIGH_INCARNATION: u32 = u32::MAX - 32_768;
 pub const HOUR_MICROS: i64 = 3_600_000_000;
 const LOG_READ_INTERVAL_MS: u64 = 100;
 

@@ -13,7 +13,7 @@ use nuhaven_proto::wire;
 use nuhaven_store::{FileId, FileSystem};
 
 use crate::gaps::GAP_TIMEOUT_MS;
-use crate::script::{Run, Script, TOTALITY_MS};
+use crate::script::{Run, Script, TOTALITY_MS, check_cases};
 
 const RETURNING: usize = 0;
 const HOLDER: usize = 6;
@@ -48,13 +48,13 @@ impl SlowSearch {
         let response_count = Arc::new(AtomicU64::new(0));
         let (counter, chain) = (response_count.clone(), run.get_publication(1, 0).header.slot().chain());
         let is_searched = move |header: Header| (chain..chain.with_index(100)).contains(&header.slot());
-        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        run.drop_packets(&[RETURNING], move |packet| {
             if packet.class == Class::Pull && Header::decode(packet.bytes.clone()).is_ok_and(is_searched) {
-                counter.fetch_add(1, Ordering::Relaxed) == 0
+                counter.fetch_add(1, Ordering::Relaxed) > 0
             } else {
-                is_passed(packet)
+                !is_passed(packet)
             }
-        })));
+        });
         Self { response_count }
     }
 
@@ -66,19 +66,45 @@ impl SlowSearch {
     }
 }
 
+/// The holder does not know the speed of its uplink, so its first responses fill the link's queue.
 #[test]
 fn history_that_a_slow_holder_serves_is_not_a_gap() {
-    let mut script = create_script(1000, &[HOLDER]);
-    script.set_payload_size(2000);
-    let mut run = run_until_pruned(&script);
-    let throttle = Throttle::Link { downlink: 1_000_000, uplink: 25_000 };
-    run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
-    run.apply_operations(&[Restart], &[RETURNING]);
-    run.run_for(MINUTE_MS + TOTALITY_MS);
-    assert_eq!(run.list_gaps(RETURNING), []);
-    assert!(!run.is_ready(RETURNING), "precondition: the transfer outlasts the gap timeout");
-    run.run_for(5 * MINUTE_MS);
-    assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING).len()), (Vec::new(), 1000));
+    let cases = [(25_000, 2000, 1000), (10_000, 2000, 400), (25_000, 60_000, 35), (10_000, 60_000, 14)];
+    check_cases(
+        (1..=5).flat_map(|seed| cases.map(|case| (seed, case))),
+        |(seed, (uplink, payload_size, message_count))| {
+            let mut script = create_script(message_count, &[HOLDER]);
+            script.set_payload_size(payload_size);
+            script.arguments.seed = seed;
+            let mut run = run_until_pruned(&script);
+            let throttle = Throttle::Link { downlink: 1_000_000, uplink };
+            run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
+            run.apply_operations(&[Restart], &[RETURNING]);
+            run.run_for(MINUTE_MS + TOTALITY_MS);
+            assert_eq!(run.list_gaps(RETURNING), []);
+            assert!(!run.is_ready(RETURNING), "precondition: the transfer outlasts many deadlines");
+            run.run_for(5 * MINUTE_MS);
+            assert_eq!(
+                (run.list_gaps(RETURNING), run.list_publications(RETURNING).len() as u64),
+                (Vec::new(), message_count)
+            );
+        },
+    );
+}
+
+#[test]
+fn history_of_many_holders_that_share_a_slow_downlink_is_not_a_gap() {
+    check_cases([(125_000, 60_000), (30_000, 60_000), (30_000, 2000)], |(downlink, payload_size)| {
+        let mut script = create_script(40, &Vec::from_iter(8..20));
+        script.set_payload_size(payload_size);
+        script.arguments.node_count = 20;
+        let mut run = run_until_pruned(&script);
+        let throttle = Throttle::Link { downlink, uplink: downlink };
+        run.simulation.apply_action(&Action::SetThrottle(vec![RETURNING], Some(throttle)));
+        run.apply_operations(&[Restart], &[RETURNING]);
+        run.wait_until(10 * MINUTE_MS, 1000, |run| run.is_ready(RETURNING));
+        assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING).len()), (Vec::new(), 40));
+    });
 }
 
 #[test]
@@ -211,14 +237,14 @@ fn second_version_of_pruned_history_is_not_delivered_from_its_only_holder() {
     run.apply_operations(&[Kill], &[RETURNING]);
     run.run_until(1000);
     run.set_reachability(|sender, receiver| (sender, receiver) == (SENDER, HOLDER));
-    let second_version = run.inject_message(SENDER, 1, create_content("open"));
+    let second_version = run.inject_message(SENDER, u32::MAX, create_content("open"));
     run.run_for(500);
     // The holder never learns of the decided version, and so keeps offering its own.
     run.set_reachability(|sender, receiver| {
         ![sender, receiver].contains(&HOLDER) && ![sender, receiver].contains(&RETURNING)
     });
     run.run_for(TOTALITY_MS);
-    let decided = run.inject_message(SENDER, 1, create_content("closed"));
+    let decided = run.inject_message(SENDER, u32::MAX, create_content("closed"));
     let successor = run.inject_successor(decided, create_content("still closed"));
     run.inject_successor(successor, create_content("closed all day"));
     run.run_until(RESTART_MS);
@@ -284,13 +310,10 @@ fn searching_node_votes_for_restarted_senders_and_for_replies_that_it_cannot_del
         search.run_until(&mut run, start_ms + 4000 + 2 * TOTALITY_MS);
         assert!(!run.list_publications(RETURNING).contains(&first), "precondition: the search waits for the holder");
         assert_eq!(run.list_publications(3), Vec::from_iter(0..123), "{leave:?}");
-        run.simulation.set_packet_filter(None);
+        run.pass_all_packets();
         run.run_for(TOTALITY_MS);
         assert_eq!(run.list_publications(RETURNING), Vec::from_iter(0..123), "{leave:?}");
-        // The filter has withheld the history from a reachable node.
-        let mut violations = run.simulation.finish().violations;
-        violations.counts.remove(&nuhaven_harness::checker::Promise::Totality);
-        assert!(violations.counts.is_empty(), "{violations:#?}");
+        run.finish(&[]);
     }
 }
 
@@ -638,29 +661,35 @@ fn searching_node_with_a_full_backlog_keeps_voting() {
     }
 }
 
-/// Node 3 is offline, so the sender and the two searching nodes are the only voters.
+/// Node 3 takes part only in the search, so the sender and the two searching nodes are the only voters.
 #[test]
 fn updates_that_searching_nodes_have_voted_for_survive_the_loss_of_the_senders_disk() {
     const SENDER: usize = 1;
     const SEARCHING_NODES: [usize; 2] = [RETURNING, 2];
-    let mut script = create_script(100, &[SENDER]);
+    let mut script = create_script(100, &[3]);
     script.arguments.node_count = 4;
     let start_ms = RESTART_MS + TOTALITY_MS;
     let saved = Vec::from_iter((0..100).map(|index| script.add_publication(start_ms + 60 * index, SENDER, &[])));
     script.set_payload_size(65_536);
     script.options.working_space_bytes = Some(8 << 20);
     let mut run = run_until_pruned(&script);
-    run.apply_operations(&[Kill], &[2, 3]);
+    run.apply_operations(&[Kill], &[2]);
     run.apply_operations(&[Wipe], &[2]);
     run.apply_operations(&[Restart], &SEARCHING_NODES);
-    SlowSearch::start(&mut run, |_| true).run_until(&mut run, start_ms + 60 * saved.len() as u64 + 2000);
+    let is_passed = |packet: &Packet| {
+        use wire::Packet::{Holdings, Pull, Search};
+        let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
+        ![packet.sender.index(), packet.receiver.index()].contains(&3)
+            || matches!(control, Some(Search(_) | Holdings(_) | Pull(_)))
+    };
+    SlowSearch::start(&mut run, is_passed).run_until(&mut run, start_ms + 60 * saved.len() as u64 + 2000);
     assert!(run.list_publications(SENDER).ends_with(&saved), "precondition: the sender has delivered the updates");
     for node in SEARCHING_NODES {
         assert!(!run.list_publications(node).contains(&saved[0]), "precondition: node {node} waits for the holder");
     }
     run.apply_operations(&[Kill, Wipe], &[SENDER]);
     run.simulation.set_packet_filter(None);
-    run.apply_operations(&[Restart], &[SENDER, 3]);
+    run.apply_operations(&[Restart], &[SENDER]);
     run.run_for(2 * TOTALITY_MS);
     for node in 0..4 {
         let delivered = run.list_publications(node);

@@ -1,11 +1,12 @@
-//! Another holder of a sender's key loses none of its updates, and limits no new key.
+//! Another holder of a sender's key loses none of its updates silently, and limits no new key.
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
-use nuhaven_proto::engine::PublishError;
+use nuhaven_oracle::{Failure, Response};
+use nuhaven_proto::engine::{FailureCause, PublishError};
 use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{Seq, Slot};
 
-use crate::script::{Run, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
+use crate::script::{HIGH_INCARNATION, Run, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
 
 const OWNER: usize = 0;
 
@@ -14,7 +15,7 @@ fn term_of_a_stolen_key_does_not_limit_the_new_key() {
     let mut script = Script::new(5);
     let expected = Vec::from_iter((1..=8).map(|number| script.add_publication(number * TOTALITY_MS, OWNER, &[])));
     let mut run = script.start_run();
-    let forged = run.inject_message(OWNER, u32::MAX - 32_768, Content::default());
+    let forged = run.inject_message(OWNER, HIGH_INCARNATION, Content::default());
     run.run_until(TOTALITY_MS + 2000);
     assert_eq!(run.list_updates(1), [forged], "precondition: the old key has used a high term");
     run.rotate_key(OWNER);
@@ -27,7 +28,7 @@ fn term_of_a_stolen_key_does_not_limit_the_new_key() {
 }
 
 #[test]
-fn pending_update_that_a_stolen_key_supersedes_is_published_with_the_new_key() {
+fn pending_update_that_a_stolen_key_supersedes_fails_after_the_rotation() {
     let mut script = Script::new(10);
     let expected = [0, 2000].map(|at_ms| script.add_publication(at_ms, OWNER, &[]));
     let mut run = script.start_run();
@@ -57,8 +58,12 @@ fn pending_update_that_a_stolen_key_supersedes_is_published_with_the_new_key() {
     run.pass_all_packets();
     run.rotate_key(OWNER);
     run.run_for(2 * TOTALITY_MS);
-    run.assert_publications(0..10, &expected);
-    run.assert_saved(1, &expected);
+    assert_eq!(run.list_failure_causes(OWNER), [FailureCause::Overtaken]);
+    assert_eq!(run.get_response(expected[1]), Some(Response::Failed(Failure::OutcomeUnknown)));
+    run.simulation.cancel_publication(expected[1]);
+    let next = run.publish_update(OWNER);
+    run.run_for(TOTALITY_MS);
+    run.assert_publications(0..10, &[expected[0], next]);
     run.finish(&[3]);
 }
 

@@ -34,7 +34,8 @@ fn require_node_0(attack: &mut Attack) -> usize {
 }
 
 /// Node 0 alone holds a message that it echoes and one that it cannot. Then `abandon` stops all echoes for their chain.
-fn assert_only_the_echoed_message_is_kept(abandon: impl FnOnce(&mut Attack)) {
+/// It keeps `expected_count` of them, and never echoes another version.
+fn assert_kept_count(expected_count: usize, abandon: impl FnOnce(&mut Attack)) {
     let mut attack = Attack::start(Script::new());
     let [first, second] = [1, 2].map(|tag| attack.sign_message(1, tag, |_| ()));
     attack.offer_message(&first, [0]);
@@ -47,7 +48,7 @@ fn assert_only_the_echoed_message_is_kept(abandon: impl FnOnce(&mut Attack)) {
     attack.offer_message(&attack.sign_message(1, 1, |draft| draft.slot.sender.0 += 1), HONEST);
     attack.wait_for_votes();
     restart_node_0(&mut attack);
-    assert_eq!(count_tracked_messages(&mut attack), 1);
+    assert_eq!(count_tracked_messages(&mut attack), expected_count);
     // The vote monitor reports an echo of the second version.
     attack.offer_message(&second, [0]);
     attack.wait_for_votes();
@@ -55,13 +56,13 @@ fn assert_only_the_echoed_message_is_kept(abandon: impl FnOnce(&mut Attack)) {
 }
 
 #[test]
-fn message_of_a_superseded_incarnation_is_discarded_unless_it_is_echoed() {
-    assert_only_the_echoed_message_is_kept(|attack| attack.offer_message(&attack.sign_message(2, 3, |_| ()), HONEST));
+fn messages_below_a_delivered_term_are_discarded() {
+    assert_kept_count(0, |attack| attack.offer_message(&attack.sign_message(2, 3, |_| ()), HONEST));
 }
 
 #[test]
 fn message_of_an_equivocator_is_discarded_unless_it_is_echoed() {
-    assert_only_the_echoed_message_is_kept(|attack| {
+    assert_kept_count(1, |attack| {
         let [first, second] = [3, 4].map(|tag| attack.sign_message(2, tag, |_| ()));
         attack.send_evidence(&first, &second, HONEST);
     });
@@ -69,7 +70,7 @@ fn message_of_an_equivocator_is_discarded_unless_it_is_echoed() {
 
 #[test]
 fn message_of_a_revoked_member_is_discarded_unless_it_is_echoed() {
-    assert_only_the_echoed_message_is_kept(|attack| attack.simulation.apply_action(&Action::Revoke { node: SENDER }));
+    assert_kept_count(1, |attack| attack.simulation.apply_action(&Action::Revoke { node: SENDER }));
 }
 
 #[test]

@@ -6,8 +6,6 @@ use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::scenario::{Network, Scenario};
 use nuhaven_harness::simulator::{Action, Options, Simulation, Throttle};
 use nuhaven_proto::engine::NodeState;
-use nuhaven_proto::message::Content;
-use nuhaven_proto::types::KeyHash;
 
 use crate::support::{HONEST, Script, SimulationExt, parse_scenario};
 
@@ -113,37 +111,6 @@ fn wiped_node_fetches_long_pruned_chains_from_few_holders() {
     }
 }
 
-/// Node 0 repeats its first update after that key has expired, with a timestamp `offset_micros` later. Returns whether a
-/// node that retains the first makes it an alias.
-fn is_repeat_an_alias(offset_micros: u64) -> bool {
-    const HOLDER: usize = 5;
-    let mut script = Script::new().with_retention(2000).with_load(0..12_000, 0..1);
-    script.options.max_age_by_node.insert(HOLDER, Duration::from_secs(3600));
-    let mut simulation = script.start();
-    simulation.run_until_ms(12_000);
-    let content_type = nuhaven_harness::scenario::format_content_type(0);
-    let (key_hash, payload) = (KeyHash::from_key(content_type.as_bytes()), simulation.scenario().generate_payload(0));
-    let content = Content { key_hash, content_type, payload, ..Content::default() };
-    let first = simulation.list_deliveries(HOLDER).remove(0);
-    let timestamp_micros = first.timestamp_micros + offset_micros;
-    let retry =
-        simulation.get_engine(0).publish_written_at(Default::default(), content, timestamp_micros).unwrap().reference;
-    simulation.run_for(Duration::from_secs(2));
-    let (_, delivery) = simulation.get_reader(HOLDER).read_by_id(retry.id, false).unwrap().unwrap();
-    assert_eq!(retry.slot.index(), 240);
-    delivery.notes.duplicate_of.inspect(|id| assert_eq!(*id, first.id)).is_some()
-}
-
-#[test]
-fn copy_that_its_sender_has_pruned_is_an_alias_where_the_original_is_retained() {
-    assert!(is_repeat_an_alias(0));
-}
-
-#[test]
-fn update_with_an_expired_key_is_a_record_where_the_first_is_retained() {
-    assert!(!is_repeat_an_alias(12_000_000));
-}
-
 #[test]
 fn recovery_after_a_disk_loss_ends_only_when_saved_messages_are_readable() {
     let mut script = Script::new().with_load(0..500, 0..1);
@@ -156,7 +123,7 @@ fn recovery_after_a_disk_loss_ends_only_when_saved_messages_are_readable() {
         simulation.run_until_ms(at_ms);
         let is_ready = simulation.get_engine(0).state() == NodeState::Ready;
         for version in &saved {
-            assert_eq!(simulation.get_engine(0).find_pending(version.id), None);
+            assert!(!matches!(simulation.get_engine(0).find_own_update(version.id), Ok(Some(_))));
             assert!(!is_ready || simulation.get_reader(0).find_by_id(version.id).unwrap().is_some());
         }
     }

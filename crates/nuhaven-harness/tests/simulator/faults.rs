@@ -2,9 +2,10 @@
 
 use nuhaven_harness::scenario::Operation::*;
 use nuhaven_harness::simulator::{Action, Packet, Simulation};
+use nuhaven_oracle::Response;
 use nuhaven_proto::engine::NodeState;
 use nuhaven_proto::types::Class;
-use nuhaven_store::{ReadError, ReadOptions};
+use nuhaven_store::{FileSystem, ReadError, ReadOptions};
 
 use crate::byzantine::is_vote_packet;
 use crate::support::{HONEST, Script, SimulationExt};
@@ -251,6 +252,19 @@ fn damage_pending_message(witnesses: &[usize], age_ms: u64) -> Simulation {
     simulation
 }
 
+/// Overwrites the start of the payload of `publication` wherever the files of node 0 hold it.
+fn damage_every_copy(simulation: &Simulation, publication: u32) {
+    let (payload, file_system) = (simulation.scenario().generate_payload(publication), simulation.get_file_system(0));
+    let mut copy_count = 0;
+    for (file, size) in file_system.list_files().unwrap() {
+        for offset in memchr::memmem::find_iter(&file_system.read_range(file, 0..size).unwrap(), &payload[..32]) {
+            file_system.write_chunks(file, offset as u64, &[vec![!payload[0]].into()]).unwrap();
+            copy_count += 1;
+        }
+    }
+    assert!(copy_count > 0, "precondition: node 0 has stored the payload");
+}
+
 #[test]
 fn damaged_pending_message_is_restored_from_its_second_copy() {
     for operations in [&[Heal][..], &[Kill, Heal, Restart]] {
@@ -265,14 +279,19 @@ fn damaged_pending_message_is_restored_from_its_second_copy() {
 #[test]
 fn damaged_pending_message_does_not_block_its_sender() {
     let mut simulation = damage_pending_message(&[], 5900);
-    // These hit the second copy, which then leaves the cache.
-    (0..4).for_each(|_| simulation.apply_action(&Action::FlipBit { node: 0 }));
+    simulation.apply_operation_at(6000, Kill, [0]);
+    damage_every_copy(&simulation, 0);
+    simulation.apply_operation_at(6000, Restart, [0]);
     simulation.apply_operation_at(7500, Heal, []);
-    // The restart makes the client publish the lost message again.
-    simulation.apply_operation_at(12_000, Kill, [0]);
-    assert_eq!(simulation.list_deliveries(1).iter().map(|version| version.publication).collect::<Vec<_>>(), [Some(1)]);
-    simulation.apply_operation_at(12_000, Restart, [0]);
-    simulation.assert_all_delivered();
+    simulation.run_until_ms(12_000);
+    let later = simulation.add_publication(0, 200, Vec::new());
+    simulation.run_until_ms(17_000);
+    let publications = Vec::from_iter(simulation.list_deliveries(1).iter().filter_map(|message| message.publication));
+    assert_eq!(publications.last(), Some(&later));
+    for index in (0..later).filter(|index| !publications.contains(index)) {
+        assert!(matches!(simulation.list_responses(index).last(), Some(Response::Failed(_))), "publication {index}");
+    }
+    simulation.assert_promises();
 }
 
 #[test]
@@ -292,15 +311,15 @@ fn sender_repairs_a_damaged_pending_message_before_carrying_it_with_a_new_key() 
     let mut simulation = script.start();
     simulation.apply_operation_at(0, Partition, 0..8);
     simulation.apply_at(1000, Action::RotateKey { node: 0 });
-    (0..3).for_each(|_| simulation.apply_action(&Action::FlipBit { node: 0 }));
+    simulation.apply_action(&Action::FlipBit { node: 0 });
+    damage_every_copy(&simulation, 0);
     HONEST.for_each(|node| simulation.apply_action(&Action::ApplyRoster { node }));
     simulation.apply_operation_at(1000, Heal, []);
     simulation.apply_action(&Action::SpreadRoster);
     simulation.wait_for_convergence();
     let publications: Vec<_> = simulation.list_deliveries(1).iter().map(|version| version.publication).collect();
     assert_eq!(publications, [Some(0), Some(1)]);
-    let counters = simulation.get_engine(0).get_counters();
-    assert_eq!(counters.pulled_messages + counters.repaired_messages, 1);
+    assert_eq!(simulation.get_engine(0).get_counters().published_messages, 0);
     simulation.assert_all_delivered();
 }
 

@@ -58,7 +58,7 @@ fn offer_below_echo_threshold(attack: &mut Attack, message: &Message) -> usize {
 #[test]
 fn echo_requires_a_valid_signature() {
     let (mut attack, ..) = start_attack();
-    let forgery = attack.sign_message(1, 1, |draft| draft.slot.sender = MemberId(0));
+    let forgery = attack.sign_message(u32::MAX, 1, |draft| draft.slot.sender = MemberId(0));
     assert_no_echo(&mut attack, &forgery);
     assert!(attack.simulation.get_engine(1).get_status().counters.invalid_signatures > 0);
     attack.assert_promises();
@@ -100,16 +100,14 @@ fn pruned_link_is_unverified_and_must_not_exceed_the_last_index() {
     [&first, &last].into_iter().for_each(|message| deliver_message(&mut attack, message));
     attack.simulation.run_for(Duration::from_secs(20));
     assert_eq!(attack.simulation.get_reader(0).find_by_id(last.header().id()).unwrap(), None);
-    for (incarnation, link) in
-        [(1, attack.sign_successor(&last).header().reference()), (2, create_false_reference(&last))]
-    {
-        let reply = sign_reply(&attack, incarnation, link);
-        assert_no_echo(&mut attack, &reply);
+    let reply = sign_reply(&attack, 1, attack.sign_successor(&last).header().reference());
+    assert_no_echo(&mut attack, &reply);
+    for (incarnation, cited) in [(2, &last), (3, &first)] {
+        let reply = sign_reply(&attack, incarnation, create_false_reference(cited));
+        deliver_message(&mut attack, &reply);
+        let (_, delivery) = attack.simulation.get_reader(0).read_by_id(reply.header().id(), false).unwrap().unwrap();
+        assert_eq!(delivery.notes.unverified_links, 1, "incarnation {incarnation}");
     }
-    let reply = sign_reply(&attack, 3, create_false_reference(&first));
-    deliver_message(&mut attack, &reply);
-    let (_, delivery) = attack.simulation.get_reader(0).read_by_id(reply.header().id(), false).unwrap().unwrap();
-    assert_eq!(delivery.notes.unverified_links, 1);
     attack.assert_promises();
 }
 

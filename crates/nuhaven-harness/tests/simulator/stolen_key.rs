@@ -59,6 +59,12 @@ fn apply_operations(attack: &mut Attack, operations: &[Operation]) {
     attack.wait_for_votes();
 }
 
+fn dump(attack: &mut Attack) {
+    for i in 0..5 { let mut r = attack.simulation.list_responses(i); r.dedup(); println!("{i} {r:?}"); }
+    println!("{:?}", list_publications(attack, 1));
+    let e = attack.simulation.get_engine(0);
+    println!("{:?} {:?}", e.get_status().problems, Vec::from_iter(e.list_outbox().iter().map(|e| e.status.state)));
+}
 fn list_publications(attack: &Attack, node: usize) -> Vec<Option<u32>> {
     attack.simulation.list_deliveries(node).iter().map(|message| message.publication).collect()
 }
@@ -93,6 +99,7 @@ fn node_does_not_sign_a_slot_that_a_forged_message_occupies() {
     assert_eq!(attack.count_votes(&forged), [1, 0, 0]);
     attack.simulation.set_packet_filter(None);
     attack.simulation.wait_for_convergence();
+    dump(&mut attack);
     assert_eq!(list_publications(&attack, OWNER).into_iter().flatten().count(), 1 + PENDING_COUNT);
     assert_eq!(attack.simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
 }
@@ -168,6 +175,7 @@ fn displaced_messages_stay_pending_until_a_new_key_carries_them() {
     for operations in [&[][..], &[Kill, Restart]] {
         apply_operations(&mut attack, operations);
         assert_eq!(attack.simulation.list_deliveries(OWNER).len(), 3);
+        dump(&mut attack);
         assert_eq!(attack.simulation.get_engine(OWNER).get_status().outbox_messages, PENDING_COUNT);
     }
     assert_rotation_delivers_displaced_messages_once(attack);
