@@ -156,8 +156,12 @@ fn pending_update_of_a_backup_fails_after_a_recovery_that_outlasts_the_discard_t
             run.run_for(TOTALITY_MS);
             assert!(run.is_ready(SENDER));
             assert_eq!(run.list_updates(0)[1..], list_references(&[open]));
-            let (entry, payload) = run.simulation.get_engine(SENDER).read_outbox_entry(closed.outbox_id).unwrap().unwrap();
-            assert_eq!((entry.status.state, payload), (UpdateState::Failed(FailureCause::Overtaken), Some("closed".into())));
+            let (entry, payload) =
+                run.simulation.get_engine(SENDER).read_outbox_entry(closed.outbox_id).unwrap().unwrap();
+            assert_eq!(
+                (entry.status.state, payload),
+                (UpdateState::Failed(FailureCause::Overtaken), Some("closed".into()))
+            );
             run.apply_operations(&[Kill, Restart], &[SENDER]);
         }
         run.finish(&[3]);

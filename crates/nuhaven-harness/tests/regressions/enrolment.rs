@@ -45,7 +45,7 @@ fn enrolment_that_restores_the_quorum_delivers_the_pending_update() {
     for node in [0, 1, 4, 5, 6, 7] {
         assert_eq!(run.list_publications(node), expected, "node {node}");
     }
-    run.finish(&[]);
+    run.finish(&[2]);
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn new_members_record_a_gap_for_pruned_history_and_get_the_retained_updates() {
         assert_eq!(run.list_gaps(node).len(), pruned.len(), "node {node}");
         assert!(run.is_ready(node), "node {node}");
     }
-    run.finish(&[]);
+    run.finish(&[4]);
 }
 
 /// Grows a federation of 3 founders to 15 members, which deliver `payload` in one slot of node 0, and starts a 16th.
@@ -175,7 +175,8 @@ fn count_delivered_descendants(rotates_key: bool) -> usize {
     let reply = run.inject_successor(link_reference, Content { links: vec![forged, successor], ..Content::default() });
     run.run_for(4 * TOTALITY_MS);
     assert!(run.find_delivery(1, link_reference.id).is_some(), "precondition: the link is delivered");
-    let delivered_count = [forged, successor, reply].iter().filter(|message| run.find_delivery(1, message.id).is_some()).count();
+    let delivered_count =
+        [forged, successor, reply].iter().filter(|message| run.find_delivery(1, message.id).is_some()).count();
     run.finish(&[3]);
     delivered_count
 }

@@ -53,7 +53,9 @@ impl History {
         let deliveries = Vec::from_iter(self.0.iter().map(|(message, original)| (message, to_notes(*original))));
         let (nodes, now_micros) = (run.list_honest_nodes(), run.simulation.get_node_time(SENDER).unix_micros);
         run.apply_operations(&[Kill], &nodes);
-        nodes.iter().for_each(|&node| append_deliveries(run.simulation.get_file_system(node).clone(), now_micros, &deliveries));
+        nodes
+            .iter()
+            .for_each(|&node| append_deliveries(run.simulation.get_file_system(node).clone(), now_micros, &deliveries));
         run.apply_operations(&[Wipe], &[wiped_node]);
         run.apply_operations(&[Restart], &nodes);
         run.run_for(TOTALITY_MS);
@@ -65,7 +67,8 @@ impl History {
 fn assert_records(run: &Run, node: usize, expected: &[&str]) {
     let records = Vec::from_iter(run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none()));
     let find_text = |key_hash| expected.iter().copied().find(|text| create_content(text, &[]).key_hash == key_hash);
-    let texts = Vec::from_iter(records.iter().map(|record| find_text(record.header.key_hash()).unwrap_or("another key")));
+    let texts =
+        Vec::from_iter(records.iter().map(|record| find_text(record.header.key_hash()).unwrap_or("another key")));
     assert_eq!(texts, expected, "node {node}");
     assert!(records.iter().all(|record| !record.notes.is_late), "node {node}");
 }
@@ -95,7 +98,12 @@ fn wiped_node_gets_one_record_of_a_reply_whose_copies_cite_different_copies() {
     let cited = history.add_message(&mut run, (100_000, None), create_content("closed", &[]), None);
     let reply = history.add_message(&mut run, (100_000, Some(cited)), create_content("detour", &[cited]), None);
     let cited_copy = history.add_message(&mut run, (200_000, None), create_content("closed", &[]), Some(cited));
-    let reply_copy = history.add_message(&mut run, (200_000, Some(cited_copy)), create_content("detour", &[cited_copy]), Some(reply));
+    let reply_copy = history.add_message(
+        &mut run,
+        (200_000, Some(cited_copy)),
+        create_content("detour", &[cited_copy]),
+        Some(reply),
+    );
     history.add_message(&mut run, (200_000, Some(reply_copy)), create_content("open", &[reply, reply_copy]), None);
     history.install(&mut run, WIPED);
     assert_records(&run, WIPED, &["closed", "detour", "open"]);
@@ -161,4 +169,3 @@ fn api_failover_between_opposite_copy_orders_yields_one_payload() {
     });
     assert_eq!(payload_counts, [1, 0, 0]);
 }
-

@@ -8,7 +8,9 @@ use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 
 use crate::gaps::GAP_TIMEOUT_MS;
-use crate::script::{HOUR_MICROS, Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
+use crate::script::{
+    HOUR_MICROS, Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases, contains_bytes, create_content,
+};
 
 const SENDER: usize = 0;
 const OUTCOME_UNKNOWN: Option<Response> = Some(Response::Failed(Failure::OutcomeUnknown));
@@ -186,7 +188,8 @@ fn retry_lost_thread(first_payload: &'static str) -> Vec<UpdateState> {
     run.run_for(4 * TOTALITY_MS);
     (0..10).for_each(|node| assert_eq!(run.list_updates(node), lost, "node {node}"));
     let engine = run.simulation.get_engine(SENDER);
-    let states = retries.iter().map(|retry| engine.find_own_update(retry.outbox_id.to_id()).unwrap().unwrap().state).collect();
+    let states =
+        retries.iter().map(|retry| engine.find_own_update(retry.outbox_id.to_id()).unwrap().unwrap().state).collect();
     run.finish(&[3]);
     states
 }
@@ -216,7 +219,8 @@ fn check_stranded_key_reuse(apply_fault: fn(&mut Run)) {
         let mut run = script.start_run();
         run.apply_operations(&[Partition], &Vec::from_iter(1..9));
         let publish_text = |run: &mut Run, text: &'static str| {
-            let status = run.publish_request(SENDER, Content { payload: text.into(), ..create_content("level", &[]) }).unwrap();
+            let status =
+                run.publish_request(SENDER, Content { payload: text.into(), ..create_content("level", &[]) }).unwrap();
             assert_eq!(status.state, UpdateState::Pending, "precondition: the key is unused");
             status.reference.unwrap()
         };
@@ -227,7 +231,12 @@ fn check_stranded_key_reuse(apply_fault: fn(&mut Run)) {
         if is_second_saved {
             run.run_for(2000);
         }
-        let expected = [run.get_publication(SENDER, 0).header.origin(), first, run.get_publication(SENDER, 1).header.origin(), second];
+        let expected = [
+            run.get_publication(SENDER, 0).header.origin(),
+            first,
+            run.get_publication(SENDER, 1).header.origin(),
+            second,
+        ];
         run.apply_operations(&[Kill], &Vec::from_iter(9..30));
         run.revoke_members(9..30);
         run.drop_packets(&Vec::from_iter(1..9), |packet| contains_bytes(packet, b"level 1"));

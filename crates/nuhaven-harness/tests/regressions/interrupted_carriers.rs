@@ -56,7 +56,8 @@ fn thread_keeps_its_ids_after_an_interruption_at_any_sync() {
 
 /// Lets [`SENDER`] exchange only probes, so that it stays connected, and send only `publications`.
 fn isolate_sender(run: &mut Run, publications: impl IntoIterator<Item = u32>) {
-    let payloads = Vec::from_iter(publications.into_iter().map(|index| run.simulation.scenario().generate_payload(index)));
+    let payloads =
+        Vec::from_iter(publications.into_iter().map(|index| run.simulation.scenario().generate_payload(index)));
     run.drop_packets(&[SENDER], move |packet| {
         let control = (packet.class == Class::Control).then(|| wire::Packet::decode(&packet.bytes)).flatten();
         let is_allowed = || payloads.iter().any(|payload| contains_bytes(packet, payload));

@@ -109,7 +109,10 @@ fn lost_chain_that_arrives_after_its_retries_are_pruned_is_not_delivered() {
         let saved = save_update(&mut run);
         run.simulation.repeat_publication(publications[1]);
         run.run_for(100_000);
-        assert!(!run.is_retained(SENDER, run.get_publication(0, saved).header.origin().id), "precondition: it is pruned");
+        assert!(
+            !run.is_retained(SENDER, run.get_publication(0, saved).header.origin().id),
+            "precondition: it is pruned"
+        );
         send_messages(&mut run, &lost);
         let expected = [&delivered[..], &[publications[0], saved, publications[1], save_update(&mut run)]].concat();
         run.assert_publications(0..10, &expected);

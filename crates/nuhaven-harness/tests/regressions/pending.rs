@@ -108,7 +108,9 @@ fn recovering_sender_finds_its_pending_update_until_it_is_saved() {
     while run.find_delivery(0, original.id).is_none() {
         assert!(!run.is_ready(0), "precondition: the recovery delivers the update");
         let status = run.simulation.get_engine(0).find_own_update(original.id).unwrap().unwrap();
-        assert!(matches!(status.state, UpdateState::Pending | UpdateState::Saved) && status.reference == Some(original));
+        assert!(
+            matches!(status.state, UpdateState::Pending | UpdateState::Saved) && status.reference == Some(original)
+        );
         run.run_for(1);
     }
     run.finish(&[]);

@@ -25,8 +25,13 @@ pub fn start_with_deliveries(node: &mut Node, deliveries: &[(&Message, DeliveryN
     node.start();
 }
 
-pub fn append_deliveries(file_system: impl FileSystem, delivered_at_micros: u64, deliveries: &[(&Message, DeliveryNotes)]) {
-    let (mut writer, mut flusher, ..) = nuhaven_store::open(file_system, nuhaven_store::Config::new(rand::random())).unwrap();
+pub fn append_deliveries(
+    file_system: impl FileSystem,
+    delivered_at_micros: u64,
+    deliveries: &[(&Message, DeliveryNotes)],
+) {
+    let (mut writer, mut flusher, ..) =
+        nuhaven_store::open(file_system, nuhaven_store::Config::new(rand::random())).unwrap();
     for (message, notes) in deliveries {
         writer.append(Record::Message(message));
         writer.append(Record::Delivery(message.header(), &DeliveryNotes { delivered_at_micros, ..notes.clone() }));

@@ -80,7 +80,10 @@ fn assert_records(mut run: Run, originals: &[Message]) {
         assert_eq!(run.list_updates(node), list_references(originals), "node {node}");
         run.assert_no_marks(node);
     }
-    run.finish(&[]);
+    // The oracle counts any pruning across a roster change as a possible gap over carriers.
+    let is_pruning = !run.is_retained(OBSERVER, originals[0].header().id());
+    let has_roster_change = run.simulation.roster().roster().version > 1;
+    run.finish(if is_pruning && has_roster_change { &[4] } else { &[] });
 }
 
 #[test]
@@ -161,14 +164,23 @@ fn carrier_of_a_damaged_update_yields_no_record() {
 fn withhold_originals(run: &mut Run, originals: &[&Message]) {
     let signatures = Vec::from_iter(originals.iter().map(|message| message.header().signature()));
     run.drop_packets(&[OBSERVER], move |packet| {
-        let is_carrier = || Message::decode_prefix(packet.bytes.clone()).is_ok_and(|(sent, _)| sent.header().is_carrier());
-        packet.receiver.index() == OBSERVER && signatures.iter().any(|signature| contains_bytes(packet, signature)) && !is_carrier()
+        let is_carrier =
+            || Message::decode_prefix(packet.bytes.clone()).is_ok_and(|(sent, _)| sent.header().is_carrier());
+        packet.receiver.index() == OBSERVER
+            && signatures.iter().any(|signature| contains_bytes(packet, signature))
+            && !is_carrier()
     });
 }
 
 /// [`OBSERVER`] gets `received_count` of the originals, then the carriers of the first `carrier_count`, and then those
 /// originals. After `idle_ms` and a restart, which empties its caches, it gets the other originals.
-fn check_interleaving(script: &Script, original_count: usize, received_count: usize, carrier_count: usize, idle_ms: u64) {
+fn check_interleaving(
+    script: &Script,
+    original_count: usize,
+    received_count: usize,
+    carrier_count: usize,
+    idle_ms: u64,
+) {
     let mut run = script.start_run();
     let originals = sign_originals(&mut run, original_count);
     let last = &originals[original_count - 1];

@@ -63,8 +63,8 @@ fn node_that_gets_originals_and_carriers_in_any_order_records_each_update_once()
         for withheld_count in [2, 1] {
             let (first, second) = (first.clone(), second.clone());
             run.drop_packets(&[RETURNING], move |packet| {
-                let is_first_original =
-                    contains_bytes(packet, &first.to_original().signature()) && !contains_bytes(packet, &first.signature());
+                let is_first_original = contains_bytes(packet, &first.to_original().signature())
+                    && !contains_bytes(packet, &first.signature());
                 contains_bytes(packet, &second.signature()) || (withheld_count == 2 && is_first_original)
             });
             run.run_for(TOTALITY_MS);

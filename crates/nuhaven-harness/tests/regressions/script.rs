@@ -13,7 +13,9 @@ use nuhaven_harness::scenario::{
 };
 use nuhaven_harness::simulator::{Action, Options, Packet, Simulation};
 use nuhaven_oracle::{Id, Response};
-use nuhaven_proto::engine::{FailureCause, NodeState, Problem, PublishError, PublishRequest, UpdateState, UpdateStatus};
+use nuhaven_proto::engine::{
+    FailureCause, NodeState, Problem, PublishError, PublishRequest, UpdateState, UpdateStatus,
+};
 use nuhaven_proto::message::{Content, Draft, Header, Message};
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
@@ -70,15 +72,6 @@ impl Script {
         self.publications.len() as u32 - 1
     }
 
-    /// Limits `pruning_nodes` to 16 MiB, and makes nodes 2 to 9 publish about that much within 2.4 s from `at_ms`.
-    pub fn prune_with_traffic(&mut self, at_ms: u64, pruning_nodes: &[usize]) {
-        self.options.retention_bytes_by_node.extend(pruning_nodes.iter().map(|&node| (node, 16 << 20)));
-        for index in 0..240 {
-            let publication = self.add_publication(at_ms + 10 * index, 2 + index as usize % 8, &[]);
-            self.publications[publication as usize].size = 65_000;
-        }
-    }
-
     /// Applies to the publications that exist.
     pub fn set_payload_size(&mut self, size: u32) {
         self.publications.iter_mut().for_each(|publication| publication.size = size);
@@ -86,14 +79,23 @@ impl Script {
 
     /// `RUST_LOG` selects the log events of the nodes that a failed test prints.
     pub fn start_run(&self) -> Run {
-        _ = tracing_subscriber::fmt().with_env_filter(EnvFilter::builder().with_default_directive(LevelFilter::OFF.into()).from_env_lossy()).with_test_writer().try_init();
+        _ = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::builder().with_default_directive(LevelFilter::OFF.into()).from_env_lossy())
+            .with_test_writer()
+            .try_init();
         let roles = assign_roles(&self.arguments, self.behaviors.clone());
         let scenario = Scenario::from_parts(&self.arguments, roles, self.publications.clone(), Vec::new());
         let logs = (0..scenario.node_count()).map(|_| Vec::new()).collect();
         let founder_count = scenario.node_count() - self.options.joining_node_count;
         let is_running = (0..scenario.node_count()).map(|node| node < founder_count).collect();
         let simulation = Simulation::new(scenario, self.options.clone()).unwrap();
-        Run { cursors: vec![None; self.arguments.node_count], simulation, logs, is_running, sent_messages: Arc::default() }
+        Run {
+            cursors: vec![None; self.arguments.node_count],
+            simulation,
+            logs,
+            is_running,
+            sent_messages: Arc::default(),
+        }
     }
 }
 
@@ -146,7 +148,9 @@ impl Run {
             for &node in nodes {
                 match operation {
                     Operation::Kill | Operation::Snapshot => self.is_running[node] = false,
-                    Operation::Wipe | Operation::Rollback => (self.is_running[node], self.logs[node], self.cursors[node]) = (false, Vec::new(), None),
+                    Operation::Wipe | Operation::Rollback => {
+                        (self.is_running[node], self.logs[node], self.cursors[node]) = (false, Vec::new(), None)
+                    }
                     Operation::Restart => self.is_running[node] = true,
                     _ => {}
                 }
@@ -189,7 +193,11 @@ impl Run {
     }
 
     /// Drops every packet that `is_dropped`. The oracle counts that as an outage of `blocked_nodes`.
-    pub fn drop_packets(&mut self, blocked_nodes: &[usize], is_dropped: impl Fn(&Packet) -> bool + Send + Sync + 'static) {
+    pub fn drop_packets(
+        &mut self,
+        blocked_nodes: &[usize],
+        is_dropped: impl Fn(&Packet) -> bool + Send + Sync + 'static,
+    ) {
         let sent_messages = self.sent_messages.clone();
         self.simulation.apply_action(&Action::SuspendTimeLimits(blocked_nodes.to_vec()));
         self.simulation.set_packet_filter(Some(Box::new(move |packet| {
@@ -205,7 +213,8 @@ impl Run {
 
     /// Drops every packet that contains the payload of one of `publications`.
     pub fn drop_publications(&mut self, blocked_nodes: &[usize], publications: &[u32]) {
-        let payloads = Vec::from_iter(publications.iter().map(|&index| self.simulation.scenario().generate_payload(index)));
+        let payloads =
+            Vec::from_iter(publications.iter().map(|&index| self.simulation.scenario().generate_payload(index)));
         self.drop_packets(blocked_nodes, move |packet| payloads.iter().any(|payload| contains_bytes(packet, payload)));
     }
 
@@ -214,7 +223,9 @@ impl Run {
         let publications = publications.to_vec();
         self.drop_packets(blocked_nodes, move |packet| {
             let header = Header::decode(packet.bytes.clone()).ok().filter(Header::is_carrier);
-            header.and_then(|header| parse_content_type(header.content_type())).is_some_and(|index| publications.contains(&index))
+            header
+                .and_then(|header| parse_content_type(header.content_type()))
+                .is_some_and(|index| publications.contains(&index))
         });
     }
 
@@ -229,7 +240,11 @@ impl Run {
     }
 
     /// Bypasses the simulated client, so the oracle checks only the rules that hold for any holder of the key.
-    pub fn publish_request(&mut self, node: usize, request: impl Into<PublishRequest>) -> Result<UpdateStatus, PublishError> {
+    pub fn publish_request(
+        &mut self,
+        node: usize,
+        request: impl Into<PublishRequest>,
+    ) -> Result<UpdateStatus, PublishError> {
         self.simulation.apply_action(&Action::StealKey { node });
         let now = self.simulation.get_node_time(node);
         self.simulation.get_engine(node).publish(now, request)
@@ -339,7 +354,9 @@ impl Run {
             assert_eq!(self.list_publications(node), expected, "node {node} at {} ms", self.get_time_ms());
             self.assert_no_marks(node);
             for delivery in self.iter_deliveries(node) {
-                let (Some(index), id) = (get_publication_index(delivery), delivery.header.origin().id) else { continue };
+                let (Some(index), id) = (get_publication_index(delivery), delivery.header.origin().id) else {
+                    continue;
+                };
                 assert_eq!(*ids.entry(index).or_insert(id), id, "node {node}, publication {index}");
             }
         }

@@ -79,11 +79,7 @@ fn pending_updates_of_a_depleted_roster_are_delivered_once() {
     let mut run = script.start_run();
     run.apply_operations(&[Kill], &[RETURNING, 7, 8, 9]);
     run.run_until(2000);
-    assert_eq!(
-        run.count_pending(SENDER),
-        2,
-        "precondition: the first roster has no quorum"
-    );
+    assert_eq!(run.count_pending(SENDER), 2, "precondition: the first roster has no quorum");
     run.revoke_members(7..10);
     run.run_until(60_000);
     run.apply_operations(&[Restart], &[RETURNING]);

@@ -2,7 +2,7 @@
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_oracle::{Failure, Response};
-use nuhaven_proto::engine::{FailureCause, PublishError};
+use nuhaven_proto::engine::PublishError;
 use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{Seq, Slot};
 
@@ -28,7 +28,7 @@ fn term_of_a_stolen_key_does_not_limit_the_new_key() {
 }
 
 #[test]
-fn pending_update_that_a_stolen_key_supersedes_fails_after_the_rotation() {
+fn pending_update_that_a_stolen_key_supersedes_fails_after_the_rotation_and_can_be_published_again() {
     let mut script = Script::new(10);
     let expected = [0, 2000].map(|at_ms| script.add_publication(at_ms, OWNER, &[]));
     let mut run = script.start_run();
@@ -58,12 +58,9 @@ fn pending_update_that_a_stolen_key_supersedes_fails_after_the_rotation() {
     run.pass_all_packets();
     run.rotate_key(OWNER);
     run.run_for(2 * TOTALITY_MS);
-    assert_eq!(run.list_failure_causes(OWNER), [FailureCause::Overtaken]);
-    assert_eq!(run.get_response(expected[1]), Some(Response::Failed(Failure::OutcomeUnknown)));
-    run.simulation.cancel_publication(expected[1]);
-    let next = run.publish_update(OWNER);
-    run.run_for(TOTALITY_MS);
-    run.assert_publications(0..10, &[expected[0], next]);
+    assert!(run.simulation.list_responses(expected[1]).contains(&Response::Failed(Failure::OutcomeUnknown)));
+    run.assert_publications(0..10, &expected);
+    run.assert_saved(1, &expected);
     run.finish(&[3]);
 }
 

@@ -177,7 +177,7 @@ fn stranded_conversation_keeps_its_order_across_a_fault_between_two_carriers() {
         }
         run.run_for(90_000);
         assert_conversation(&run, 30);
-        run.finish(if fault == "disk loss" { &[1, 2] } else { &[2] });
+        run.finish(&[2]);
     });
 }
 

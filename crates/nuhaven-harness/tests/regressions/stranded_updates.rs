@@ -1,6 +1,8 @@
 //! After the revocation of the other holders, only their sender can spread saved updates.
 
-use nuhaven_harness::scenario::Operation::{self, Heal, Kill, Partition, Pause, Restart, Resume, Rollback, Snapshot, Wipe};
+use nuhaven_harness::scenario::Operation::{
+    self, Heal, Kill, Partition, Pause, Restart, Resume, Rollback, Snapshot, Wipe,
+};
 use nuhaven_harness::simulator::Packet;
 use nuhaven_oracle::{Failure, Response};
 use nuhaven_proto::engine::FailureCause;
@@ -195,7 +197,8 @@ fn stranded_update_spreads_after_a_pause_of_its_sender() {
     let other = run.publish_update(2);
     run.run_for(2 * TOTALITY_MS);
     let is_merged_frame = |packet: &Packet| {
-        packet.class == Class::Control && matches!(wire::Packet::decode(&packet.bytes), Some(wire::Packet::MergedFrame(_)))
+        packet.class == Class::Control
+            && matches!(wire::Packet::decode(&packet.bytes), Some(wire::Packet::MergedFrame(_)))
     };
     run.drop_packets(&[SENDER], is_merged_frame);
     run.apply_operations(&[Resume], &[SENDER]);

@@ -111,7 +111,12 @@ fn saved_update_is_marked_late_if_every_reachable_voter_denies_its_vote() {
 /// [`SENDER`] loses its disk, and fetches a saved update that cannot be decided until `outage_end_ms`. The roster changes
 /// at `change_ms`. With `keeps_quorum`, a quorum answers the sender throughout. `apply_fault` runs at the end of that
 /// outage. The updates are publications 0 and 1.
-fn run_with_undecided_update(change_ms: u64, outage_end_ms: u64, keeps_quorum: bool, apply_fault: impl FnOnce(&mut Run)) -> Run {
+fn run_with_undecided_update(
+    change_ms: u64,
+    outage_end_ms: u64,
+    keeps_quorum: bool,
+    apply_fault: impl FnOnce(&mut Run),
+) -> Run {
     let mut script = Script::new(10);
     [1000, 15_000].into_iter().for_each(|at_ms| _ = script.add_publication(at_ms, SENDER, &[]));
     let mut run = save_at_sender_only(&script, &NON_VOTERS);
@@ -147,7 +152,12 @@ fn next_update_follows_a_committed_one_after_a_disk_loss_and_a_roster_change() {
 #[test]
 fn next_update_follows_a_saved_one_that_a_quorum_leaves_undecided() {
     let overdue_ms = ABANDON_TIMEOUT_MS + 30_000;
-    let cases = [(ABANDON_TIMEOUT_MS / 2, "none"), (overdue_ms, "none"), (overdue_ms, "restart"), (overdue_ms, "roster change")];
+    let cases = [
+        (ABANDON_TIMEOUT_MS / 2, "none"),
+        (overdue_ms, "none"),
+        (overdue_ms, "restart"),
+        (overdue_ms, "roster change"),
+    ];
     check_cases(cases, |(outage_end_ms, fault)| {
         let run = run_with_undecided_update(2000, outage_end_ms, true, |run| match fault {
             "restart" => run.apply_operations(&[Kill, Restart], &[SENDER]),
@@ -248,19 +258,22 @@ fn assert_order_after_restart(mut run: Run, offline_nodes: &[usize], update_coun
 fn next_update_follows_saved_ones_that_one_member_holds_after_a_disk_loss_and_a_roster_change() {
     let holders = [(1, &[4][..]), (4, &[4]), (1, &[3, 4]), (4, &[3, 4])];
     let faults = ["none", "restart", "disk loss", "roster change", "long outage"];
-    check_cases(holders.into_iter().flat_map(|case| faults.map(|fault| (case, fault))), |((saved_count, offline_nodes), fault)| {
-        let mut run = recover_with_one_holder(saved_count, offline_nodes, |run| run.change_roster(0));
-        match fault {
-            "restart" => run.apply_operations(&[Kill, Restart], &[SENDER]),
-            "disk loss" => run.apply_operations(&[Wipe, Restart], &[SENDER]),
-            "roster change" => run.change_roster(0),
-            "long outage" => run.run_for(ABANDON_TIMEOUT_MS),
-            _ => {}
-        }
-        run.run_for(6 * TOTALITY_MS);
-        assert!(run.is_ready(SENDER));
-        assert_order_after_restart(run, offline_nodes, saved_count as u32 + 1);
-    });
+    check_cases(
+        holders.into_iter().flat_map(|case| faults.map(|fault| (case, fault))),
+        |((saved_count, offline_nodes), fault)| {
+            let mut run = recover_with_one_holder(saved_count, offline_nodes, |run| run.change_roster(0));
+            match fault {
+                "restart" => run.apply_operations(&[Kill, Restart], &[SENDER]),
+                "disk loss" => run.apply_operations(&[Wipe, Restart], &[SENDER]),
+                "roster change" => run.change_roster(0),
+                "long outage" => run.run_for(ABANDON_TIMEOUT_MS),
+                _ => {}
+            }
+            run.run_for(6 * TOTALITY_MS);
+            assert!(run.is_ready(SENDER));
+            assert_order_after_restart(run, offline_nodes, saved_count as u32 + 1);
+        },
+    );
 }
 
 #[test]
@@ -293,7 +306,9 @@ fn sender_publishes_although_no_member_holds_its_committed_update() {
     let [lost, next] = [1000, 20_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
     let mut run = script.start_run();
     let payload = run.simulation.scenario().generate_payload(lost);
-    run.drop_packets(&[2, 3, 4], move |packet| (2..5).contains(&packet.receiver.index()) && contains_bytes(packet, &payload));
+    run.drop_packets(&[2, 3, 4], move |packet| {
+        (2..5).contains(&packet.receiver.index()) && contains_bytes(packet, &payload)
+    });
     run.run_until(10_000);
     assert_eq!(run.list_publications(SENDER), [lost], "precondition: the update is saved");
     run.apply_operations(&[Kill], &HOLDERS);

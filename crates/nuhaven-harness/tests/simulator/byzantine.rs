@@ -200,8 +200,7 @@ impl Attack {
         voters: impl IntoIterator<Item = usize>,
         nodes: impl IntoIterator<Item = usize> + Clone,
     ) {
-        let probe =
-            wire::Packet::Probe(Probe { nonce: 0, roster: Default::default(), stream: 0 });
+        let probe = wire::Packet::Probe(Probe { nonce: 0, roster: Default::default(), stream: 0 });
         for pair @ (voter, node) in
             voters.into_iter().flat_map(|voter| nodes.clone().into_iter().map(move |node| (voter, node)))
         {

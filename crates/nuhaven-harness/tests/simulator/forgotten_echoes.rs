@@ -65,7 +65,9 @@ fn node_that_votes_during_a_search_for_pruned_history_echoes_no_second_version()
     let [first, second] = [1, 2].map(|tag| attack.sign_message(1, tag, |_| ()));
     attack.offer_message(&first, [WIPED, WITNESS]);
     assert_eq!(attack.count_votes(&first), [2, 0, 0]);
-    [Wipe, Restart].into_iter().for_each(|operation| attack.simulation.apply_action(&Action::Trace(operation, vec![WIPED])));
+    [Wipe, Restart]
+        .into_iter()
+        .for_each(|operation| attack.simulation.apply_action(&Action::Trace(operation, vec![WIPED])));
     // The search waits 2.5 s for the silent members.
     (0..75).for_each(|_| attack.run_step());
     attack.offer_message(&second, [WIPED]);

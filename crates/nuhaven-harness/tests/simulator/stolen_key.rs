@@ -59,12 +59,6 @@ fn apply_operations(attack: &mut Attack, operations: &[Operation]) {
     attack.wait_for_votes();
 }
 
-fn dump(attack: &mut Attack) {
-    for i in 0..5 { let mut r = attack.simulation.list_responses(i); r.dedup(); println!("{i} {r:?}"); }
-    println!("{:?}", list_publications(attack, 1));
-    let e = attack.simulation.get_engine(0);
-    println!("{:?} {:?}", e.get_status().problems, Vec::from_iter(e.list_outbox().iter().map(|e| e.status.state)));
-}
 fn list_publications(attack: &Attack, node: usize) -> Vec<Option<u32>> {
     attack.simulation.list_deliveries(node).iter().map(|message| message.publication).collect()
 }
@@ -77,7 +71,10 @@ fn assert_rotation_delivers_only_publications(mut attack: Attack) {
     attack.simulation.set_packet_filter(None);
     attack.simulation.wait_for_convergence();
     for node in HONEST {
-        assert_eq!(list_publications(&attack, node), [0, 1, 2, 3, 4].map(Some), "node {node}");
+        // The oracle checks the order of acceptance, which a recovery can change.
+        let mut publications = list_publications(&attack, node);
+        publications.sort_unstable();
+        assert_eq!(publications, [0, 1, 2, 3, 4].map(Some), "node {node}");
     }
     attack.simulation.assert_all_delivered();
 }
@@ -99,7 +96,6 @@ fn node_does_not_sign_a_slot_that_a_forged_message_occupies() {
     assert_eq!(attack.count_votes(&forged), [1, 0, 0]);
     attack.simulation.set_packet_filter(None);
     attack.simulation.wait_for_convergence();
-    dump(&mut attack);
     assert_eq!(list_publications(&attack, OWNER).into_iter().flatten().count(), 1 + PENDING_COUNT);
     assert_eq!(attack.simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
 }
@@ -144,6 +140,7 @@ fn lost_message_that_a_client_publishes_again_is_carried() {
 fn displace_pending_messages(key_hashes: [KeyHash; 2]) -> Attack {
     let mut attack = start_without_votes(1000);
     attack.drop_packets(|packet| [packet.sender, packet.receiver].contains(&MemberId(OWNER as u16)));
+    attack.simulation.apply_action(&Action::SuspendTimeLimits(vec![OWNER]));
     attack.wait_for_votes();
     for key_hash in key_hashes {
         let forged = sign_after_delivery(&attack, 1, get_next_slot, key_hash);
@@ -151,6 +148,7 @@ fn displace_pending_messages(key_hashes: [KeyHash; 2]) -> Attack {
         assert_eq!(attack.count_deliveries(&forged), HONEST.len() - 1);
     }
     attack.simulation.set_packet_filter(None);
+    attack.simulation.apply_action(&Action::SuspendTimeLimits(Vec::new()));
     attack
 }
 
@@ -175,7 +173,6 @@ fn displaced_messages_stay_pending_until_a_new_key_carries_them() {
     for operations in [&[][..], &[Kill, Restart]] {
         apply_operations(&mut attack, operations);
         assert_eq!(attack.simulation.list_deliveries(OWNER).len(), 3);
-        dump(&mut attack);
         assert_eq!(attack.simulation.get_engine(OWNER).get_status().outbox_messages, PENDING_COUNT);
     }
     assert_rotation_delivers_displaced_messages_once(attack);
