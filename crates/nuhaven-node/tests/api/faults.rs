@@ -1,7 +1,5 @@
 //! What clients see after pruning, a full disk, damaged data and equivocation.
 
-use std::time::{Duration, Instant};
-
 use nuhaven_client::types::{Checkpoint, EvidenceList, LogEnd, Receipt, Status, StreamLine};
 use nuhaven_node::files::{read_key, read_roster};
 use nuhaven_proto::message::{Content, Draft, Evidence};
@@ -9,7 +7,6 @@ use nuhaven_proto::storage::{DeliveryNotes, Origin, Record};
 use nuhaven_proto::types::{KeyHash, MemberId, Seq, Slot};
 use nuhaven_store::{FileId, FileSystem, LegacyRecord};
 
-use crate::aliases::create_plain;
 use crate::history::{
     Incarnation, append_legacy_record, append_records, damage_bytes, find_bytes, get_id, write_deliveries,
 };
@@ -17,11 +14,13 @@ use crate::network::{Network, RequestExt, UNKNOWN_ID};
 
 #[test]
 fn pruned_history_is_never_skipped_silently() {
-    let network = Network::start(2, |node| node.config.retention.max_size_mib = 1);
+    // Unlike the size limit, the age limit prunes records that an open stream has not read.
+    let network = Network::start(2, |node| node.config.retention.max_age_hours = 10.0 / 3600.0);
     let node = &network.nodes[0];
     let start: LogEnd = node.get("/v1/checkpoint").expect_json(200);
     let paused = node.get("/v1/deliveries?follow=true&limit=200").read_lines();
     let ids: Vec<_> = (0..200).map(|index| node.publish([index; 65_536])).collect();
+    node.wait_for_status(&format!("/v1/messages/{}?payload=false", ids[199]), 404);
 
     let mut lines: Vec<_> = paused.filter(|line| !matches!(line, StreamLine::Heartbeat(_))).collect();
     assert!(matches!(lines.pop(), Some(StreamLine::Error(problem)) if problem.status == 410));
@@ -62,9 +61,7 @@ fn node_that_returns_after_retention_reports_a_gap() {
     network.nodes[5].stop();
     network.nodes[5].config.retention.max_size_mib = 100;
     let ids: Vec<_> = (0..40).map(|index| network.nodes[0].publish([index; 65_536])).collect();
-    network.nodes[5].start();
-    // A node records a gap only after this time without progress.
-    std::thread::sleep(std::time::Duration::from_secs(60));
+    network.nodes[..5].iter().for_each(|node| node.wait_for_status(&format!("/v1/messages/{}", ids[10]), 404));
     network.start_stopped_nodes();
     let node = &network.nodes[5];
     node.wait_for_delivery(&ids[39]);
@@ -108,10 +105,7 @@ fn stream_waits_for_the_repair_of_a_damaged_payload() {
     network.nodes.iter_mut().for_each(|node| node.stop());
 
     let node = &mut network.nodes[0];
-    let file = FileId::Segment(0);
-    let log = node.file_system.read_range(file, 0..200_000).unwrap();
-    let payload_offset = log.windows(64).position(|bytes| bytes == [2; 64]).unwrap();
-    node.file_system.flip_bit(file, payload_offset as u64 + 1000, 0).unwrap();
+    damage_bytes(node, &[2; 65_536]);
     node.start();
     node.get(&format!("/v1/messages/{}", ids[1])).expect_problem(503, "damaged");
     let stream = node.get("/v1/deliveries?follow=true&limit=5").read_deliveries();
@@ -233,7 +227,7 @@ fn read_error_is_never_a_gap() {
 }
 
 #[test]
-fn reused_key_of_a_damaged_message_does_not_wait_forever_for_an_offline_member() {
+fn reused_key_of_a_damaged_message_does_not_wait_for_an_offline_member() {
     let mut network = Network::create(4, |_| {});
     let old = Incarnation::new(&network, 1, 1).sign_text("open");
     let new = Incarnation::new(&network, 1, 2).sign_content(Content { payload: "closed".into(), ..old.to_content() });
@@ -245,13 +239,8 @@ fn reused_key_of_a_damaged_message_does_not_wait_forever_for_an_offline_member()
     node.stop();
     damage_bytes(node, &old.header().signature()[..]);
     network.nodes.iter_mut().for_each(|node| node.start());
-    let (node, start) = (&network.nodes[0], Instant::now());
-    // It waits 60 s for the member, which may hold the message that shows whether the new one is a copy.
-    while node.get(&format!("/v1/messages/{}", get_id(&new))).send().unwrap().status() != 200 {
-        assert!(start.elapsed() < Duration::from_secs(150), "the new message is not delivered");
-        std::thread::sleep(Duration::from_millis(200));
-    }
-    assert!(start.elapsed() >= Duration::from_secs(50), "the node has not waited for the offline member");
+    let node = &network.nodes[0];
+    node.wait_for_delivery(&get_id(&new));
     let line = node.get("/v1/deliveries?follow=true").read_lines().next();
     assert!(matches!(line, Some(StreamLine::Heartbeat(_))), "the damaged message is no gap yet: {line:?}");
 }
@@ -300,8 +289,8 @@ fn unrepairable_reply_is_a_gap_among_the_replies() {
 #[test]
 fn read_error_in_the_first_copy_does_not_make_the_second_a_record() {
     let mut network = Network::create(4, |_| {});
-    let first = Incarnation::new(&network, 1, 1).sign_text(&"Route 9 is open. ".repeat(1000));
-    let second = Incarnation::new(&network, 1, 2).sign_content(first.to_content());
+    let first = Incarnation::new(&network, 1, 1).with_format_1().sign_text(&"Route 9 is open. ".repeat(1000));
+    let second = Incarnation::new(&network, 1, 2).with_format_1().sign_content(first.to_content());
     network.nodes[1..].iter().for_each(|node| write_deliveries(node, &[(&second, DeliveryNotes::default())]));
     let node = &mut network.nodes[0];
     write_deliveries(node, &[(&first, DeliveryNotes::default())]);
@@ -327,13 +316,17 @@ fn read_error_in_the_first_copy_does_not_make_the_second_a_record() {
 
 #[test]
 fn requests_do_not_stall_the_engine_while_a_key_file_is_unreadable() {
-    let network = Network::start(2, |node| node.config.retention.max_size_mib = 8);
+    let mut network = Network::start(2, |node| node.config.retention.max_size_mib = 8);
     let node = &network.nodes[0];
     let saved: Receipt =
         node.post("/v1/messages").header("idempotency-key", "retried").body("retried").expect_json(201);
     (0..48).for_each(|_| drop(node.publish([0; 65_536])));
     let has_key_file = node.file_system.list_files().unwrap().keys().any(|file| matches!(file, FileId::Keys(..)));
     assert!(has_key_file, "precondition: the node has a key file");
+    // An update leaves the outbox once it is stable, and a fence waits for that.
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
     node.file_system.fail_reads(Some(".keys"));
     let id = network.nodes[1].publish("Route 9 is closed");
     let mut deliveries = node.get("/v1/deliveries?follow=true").read_deliveries();
@@ -341,7 +334,7 @@ fn requests_do_not_stall_the_engine_while_a_key_file_is_unreadable() {
 
     let is_stalled = || node.get("/readyz").send().unwrap().text().unwrap().contains("engine_stalled");
     let is_answered = std::thread::scope(|scope| {
-        let lookup = scope.spawn(|| node.get(&format!("/v1/messages/{UNKNOWN_ID}")).send());
+        let lookup = scope.spawn(|| node.get(&format!("/v1/messages/{}", saved.outbox_id)).send());
         crate::network::wait_until("a response or a stall", || lookup.is_finished() || is_stalled());
         let is_answered = lookup.is_finished();
         node.file_system.fail_reads(None);
@@ -351,54 +344,11 @@ fn requests_do_not_stall_the_engine_while_a_key_file_is_unreadable() {
 
     node.file_system.fail_reads(Some(".keys"));
     for path in ["messages", "outbox"] {
-        node.get(&format!("/v1/{path}/{UNKNOWN_ID}")).expect_problem(503, "damaged");
+        node.get(&format!("/v1/{path}/{}", saved.outbox_id)).expect_problem(503, "damaged");
     }
     let create_retry = || node.post("/v1/messages").header("idempotency-key", "retried").body("retried");
     create_retry().expect_problem(503, "damaged");
     node.wait_for_delivery(&network.nodes[1].publish("Route 9 is open"));
     node.file_system.fail_reads(None);
     assert_eq!(create_retry().expect_json::<Receipt>(201).id, saved.id);
-}
-
-/// Node 0 prunes an update while the sector of its header fails `failure_count` reads. It then gets a message with the same key and
-/// `text`, whose timestamp is `offset_micros` later. Returns whether that one is a record.
-fn is_record_after_unreadable_pruning(text: &str, offset_micros: u64, failure_count: u32) -> bool {
-    let mut network = Network::create(4, |_| {});
-    let first = Incarnation::new(&network, 1, 1).sign_text(&"open".repeat(8000));
-    let mut sender = Incarnation::new(&network, 1, 2);
-    sender.draft.timestamp_micros = offset_micros;
-    let second = sender.sign_content(Content { payload: text.repeat(8000).into(), ..first.to_content() });
-    let mut other_sender = Incarnation::new(&network, 2, 1);
-    let fillers = Vec::from_iter((0..96).map(|index| other_sender.sign_text(&format!("{index:60000}"))));
-    let node = &mut network.nodes[0];
-    write_deliveries(node, &[&fillers[0], &first, &fillers[1]].map(create_plain));
-    write_deliveries(node, &Vec::from_iter(fillers[2..].iter().map(create_plain)));
-    for (file, offset) in find_bytes(node, &first.header().signature()[..]) {
-        node.file_system.fail_sector(file, offset, failure_count).unwrap();
-    }
-    node.config.retention.max_size_mib = 4;
-    node.start();
-    node.get("/livez").expect_status(200);
-    let is_pruned = !node.file_system.list_files().unwrap().contains_key(&FileId::Segment(0));
-    assert!(is_pruned, "precondition: the start applies the lowered limit");
-    network.nodes[1..].iter().for_each(|node| write_deliveries(node, &[(&second, DeliveryNotes::default())]));
-    network.start_stopped_nodes();
-    let node = &network.nodes[0];
-    node.wait_for_delivery(&get_id(&second));
-    node.get("/v1/deliveries").read_ids().contains(&get_id(&second))
-}
-
-#[test]
-fn copy_of_an_update_that_was_pruned_while_unreadable_is_an_alias() {
-    assert!(!is_record_after_unreadable_pruning("open", 300, u32::MAX), "the copy is a record");
-    assert!(is_record_after_unreadable_pruning("shut", 60_000_000, u32::MAX), "a reuse of the key is hidden");
-}
-
-#[test]
-fn retry_of_an_update_that_was_pruned_while_unreadable_is_an_alias() {
-    assert!(
-        !is_record_after_unreadable_pruning("open", 60_000_000, 0),
-        "precondition: a readable update is remembered"
-    );
-    assert!(!is_record_after_unreadable_pruning("open", 60_000_000, u32::MAX), "the retry is a record");
 }

@@ -61,7 +61,8 @@ fn reply_to_update_that_is_pruned_later(is_own: bool, is_restarted: bool) -> Opt
     let mut network = Network::start(2, |node| node.config.retention.max_size_mib = 4);
     let cited = publish_text(&network.nodes[usize::from(!is_own)], "closed");
     let link = if is_own { &cited.outbox_id } else { &cited.id };
-    (0..32).for_each(|_| drop(network.nodes[0].publish([1; 65_536])));
+    let filler_ids = Vec::from_iter((0..24).map(|_| network.nodes[1].publish([1; 65_536])));
+    network.nodes[0].wait_for_delivery(&filler_ids[23]);
     network.nodes.iter_mut().for_each(Node::stop);
     let node = &mut network.nodes[0];
     node.start();

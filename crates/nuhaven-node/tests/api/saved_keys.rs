@@ -448,3 +448,21 @@ fn node_publishes_after_it_has_fetched_more_expired_keys_than_fit_their_share() 
     recover_messages(&mut network, &messages);
     save_text(&network.nodes[0], "closed");
 }
+
+#[test]
+fn retry_is_no_second_update_if_a_wrong_clock_has_signed_the_first_attempt() {
+    let now_micros = compute_timestamp_micros(Duration::ZERO);
+    let offset_micros = EXPIRED_AGE.as_micros() as u64;
+    for (timestamp_micros, expected_status) in [(now_micros + offset_micros, 201), (now_micros - offset_micros, 500)] {
+        let (mut network, content, _) = create_network_with_content();
+        let mut sender = Incarnation::new(&network, 0, 1);
+        sender.draft.timestamp_micros = timestamp_micros;
+        let first = sender.sign_content(content);
+        let query = format!("first_attempt={}", jiff::Timestamp::now());
+        recover_messages(&mut network, std::slice::from_ref(&first));
+        let node = &network.nodes[0];
+        create_request(node, "closed", &query).expect_status(expected_status);
+        let last_id = node.publish("last");
+        assert_eq!(node.get("/v1/deliveries?aliases=true").read_ids(), [get_id(&first), last_id]);
+    }
+}

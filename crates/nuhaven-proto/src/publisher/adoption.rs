@@ -182,6 +182,7 @@ impl Publisher {
                 }
                 _ if is_overtaken => FailureCause::Overtaken,
                 Err(PublishError::KeyReused(id)) => FailureCause::KeyReused(id),
+                Err(PublishError::OutcomeUnknown { .. }) => FailureCause::UnknownOutcome,
                 _ if self.check_horizon(context.log, request.first_attempt_micros).is_err() => {
                     FailureCause::UnknownOutcome
                 }

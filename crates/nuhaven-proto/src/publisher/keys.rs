@@ -109,16 +109,21 @@ impl Publisher {
                     _ => conflict = Some(update.reference().map_or(update.outbox_id().to_id(), |original| original.id)),
                 }
             }
-            if conflict.is_none()
-                && let Some(key) = self.find_saved_key(log, key_hash)
-                && !self.is_expired(log, &key, request)?
-            {
-                if expected.matches(Fingerprint { request: key.request_digest, content: key.content_key }) {
-                    return Ok(Some(SameUpdate::InLog(key)));
+            if let Some(key) = conflict.is_none().then(|| self.find_saved_key(log, key_hash)).flatten() {
+                let is_same = expected.matches(Fingerprint { request: key.request_digest, content: key.content_key });
+                match (self.is_expired(log, &key, request)?, is_same) {
+                    (false, true) => return Ok(Some(SameUpdate::InLog(key))),
+                    (false, false) => {
+                        // The request replaces its failed update, whoever else has used the key.
+                        let has_failed = self.outbox.iter_by_key(key_hash).any(|(_, update)| update.failure.is_some());
+                        conflict = (key.is_from_client || !has_failed).then_some(key.reference.id);
+                    }
+                    // Only timestamps say that this retry is not that update, and a clock may have been wrong.
+                    (true, true) if request.first_attempt_micros.is_some() => {
+                        return Err(PublishError::OutcomeUnknown { horizon_micros: request.timestamp_micros });
+                    }
+                    (true, _) => {}
                 }
-                // The request replaces its failed update, whoever else has used the key.
-                let has_failed = self.outbox.iter_by_key(key_hash).any(|(_, update)| update.failure.is_some());
-                conflict = (key.is_from_client || !has_failed).then_some(key.reference.id);
             }
             if let Some(id) = conflict {
                 return Err(PublishError::KeyReused(id));
@@ -202,9 +207,9 @@ fn get_outbox_id(log: &mut Log, key: &SavedKey) -> OutboxId {
 /// Saves the key of the update in `header`, which is about to be recorded.
 pub fn save_key(log: &mut Log, unix_micros: u64, header: &Header, is_from_client: bool) {
     let mut key = create_saved_key(header, is_from_client);
-    // The holder of a stolen signing key must not extend a key with a timestamp in the future.
-    key.timestamp_micros =
-        key.timestamp_micros.map(|micros| if is_from_client { micros } else { micros.min(unix_micros) });
+    // The holder of a stolen signing key must not expire a key early with a timestamp in the future. Without one, a key
+    // expires on the log's clock.
+    key.timestamp_micros = key.timestamp_micros.filter(|&micros| is_from_client || micros <= unix_micros);
     // In format 1 an update can have several ids, and clients see the first.
     let is_copy =
         header.is_format_1() && log.storage.find_saved_key(key.key_hash).is_some_and(|first| !key.supersedes(&first));

@@ -8,6 +8,7 @@ use super::outbox::{Body, Outbox, Update};
 use super::requests::split_request;
 use super::{Context, Publisher};
 use crate::durability::Log;
+use crate::frontier::Frontier;
 use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
 use crate::storage::{Origin, Record, Recovered, SavedKey, derive_replacement_key, to_displaced_reference};
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
@@ -60,7 +61,13 @@ pub fn import_earlier_id(log: &mut Log, old_id: MessageId, new_id: MessageId) ->
 }
 
 /// Imports the signed updates. It skips the updates that an interrupted import has added.
-pub fn import_updates(log: &mut Log, outbox: &mut Outbox, member_id: MemberId, recovered: &Recovered) {
+pub fn import_updates(
+    log: &mut Log,
+    outbox: &mut Outbox,
+    member_id: MemberId,
+    frontier: &Frontier,
+    recovered: &Recovered,
+) {
     // Logs of release 0.1.0 may lack origin records, but no log has signed a message above its last incarnation.
     let is_from_client = |reference: &MessageRef| match recovered.origins.get(reference) {
         Some(&origin) => origin == Origin::Client,
@@ -73,7 +80,7 @@ pub fn import_updates(log: &mut Log, outbox: &mut Outbox, member_id: MemberId, r
     references.extend(recovered.unread_messages.iter().copied().filter(is_from_client));
     references.sort_unstable();
     references.dedup();
-    let last_outdated = find_last_outdated(member_id, recovered);
+    let last_outdated = find_last_outdated(member_id, frontier, recovered);
     let prev_ids = BTreeSet::from_iter(headers.values().filter_map(|header| Some(header.prev()?.id)));
     // Those releases signed an update again, and its last copy belongs to the chain that they were sending.
     let last_copies = BTreeMap::from_iter(headers.values().map(|&header| (header.key_hash(), header)));
@@ -112,7 +119,7 @@ pub fn import_updates(log: &mut Log, outbox: &mut Outbox, member_id: MemberId, r
 
 /// Returns the last incarnation whose pending updates another data directory has overtaken. Log formats 1 to 3 do not
 /// record it, so their last incarnation is that unless it follows every delivered one.
-fn find_last_outdated(member_id: MemberId, recovered: &Recovered) -> Option<Seq> {
+fn find_last_outdated(member_id: MemberId, frontier: &Frontier, recovered: &Recovered) -> Option<Seq> {
     if let Some(outdated) = recovered.outdated_updates {
         return outdated.last_incarnation;
     }
@@ -123,7 +130,7 @@ fn find_last_outdated(member_id: MemberId, recovered: &Recovered) -> Option<Seq>
         chain.seq.roster_version() == opened.seq.roster_version()
             && first.is_some_and(|first| first.prev().map(|prev| prev.slot) < Some(chain))
     };
-    let mut delivered = recovered.frontier.chains_of(member_id).map(|chain| chain.last.chain());
+    let mut delivered = frontier.chains_of(member_id).map(|chain| chain.last.chain());
     delivered.any(|chain| chain > opened || is_skipped(chain)).then_some(opened.seq)
 }
 

@@ -180,7 +180,7 @@ impl Publisher {
             Some((_, state)) if state.signing_key == signing_key => self.state = state,
             Some((_, state)) => self.state = SenderState { signing_key, prepare: None, proposal: None, ..state },
             None => {
-                legacy::import_updates(log, &mut self.outbox, self.member_id, recovered);
+                legacy::import_updates(log, &mut self.outbox, self.member_id, context.frontier, recovered);
                 let known_through = context.recorded.get_chains(self.member_id).last().map(|chain| chain.last.seq);
                 self.state = SenderState { signing_key, known_through, ..SenderState::default() };
                 self.write_state(log);
