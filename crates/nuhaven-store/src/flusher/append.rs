@@ -198,6 +198,7 @@ impl Flusher {
         }
         drop(state);
 
+        self.detect_catch_up(&builder.records);
         for record in &builder.records {
             if let LogRecord::Blob(key, Some(_)) = record {
                 self.queue_new_blob(*key);

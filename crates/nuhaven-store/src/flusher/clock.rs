@@ -35,6 +35,7 @@ impl Flusher {
     /// Adds the time since the last call to the log's clock. A key is dated by the reading that precedes its flush, and
     /// expires early if that is stale.
     pub fn advance_clock(&mut self, now: Now) {
+        self.reconnection.advance_time(now);
         let last = self.clock.advanced_at.replace(now.monotonic).unwrap_or(now.monotonic);
         let step = now.monotonic.saturating_sub(last).min(MAX_STEP);
         self.shared.state.write().advance_clock(step.as_micros() as u64, now.unix_micros);

@@ -6,6 +6,7 @@ mod clock;
 mod indexing;
 mod key_files;
 mod key_filters;
+mod reconnection;
 mod relocation;
 mod retention;
 mod scrub;
@@ -24,15 +25,13 @@ use crate::index::{postings::Postings, run::Merge};
 use crate::shared::Shared;
 use crate::state::Segment;
 use crate::writer::{Operation, RETAINED_CAPACITY};
-use crate::{Config, FileId, Follower, Reader, StoreError};
+use crate::{Config, FileId, StoreError};
 
 const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// A message leaves the cache after one to two times this long.
 const CACHE_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_mins(1);
 const MIN_SEGMENT_COUNT: u64 = 16;
-/// The entries of a catch-up count as unread for this long after a start, in which the shipped clients reconnect.
-const RECONNECTION_TIME: Duration = Duration::from_secs(5);
 /// The changes since the snapshot take at most an eighth of the largest segment that `max_bytes` allows.
 const MAX_BYTES_PER_CHANGE: u64 = 8 * MIN_SEGMENT_COUNT * append::RECORD_SIZE;
 
@@ -91,8 +90,7 @@ pub struct Flusher {
     last_maintenance: Option<Duration>,
     /// The time of the last cache eviction, and the log's end offset at that time.
     last_eviction: (Duration, u64),
-    /// Stands in for the clients that have not yet reconnected after the start, until the given time.
-    start_follower: Option<(Duration, Follower)>,
+    reconnection: reconnection::Reconnection,
     /// The steps in which a read has failed since the last maintenance pass.
     postponed_steps: BTreeSet<Step>,
 }
@@ -130,7 +128,7 @@ impl Flusher {
             blob_queue: blob_copies::BlobQueue::default(),
             last_maintenance: None,
             last_eviction: (Duration::ZERO, 0),
-            start_follower: None,
+            reconnection: reconnection::Reconnection::default(),
             postponed_steps: BTreeSet::new(),
         };
         match flusher.run_unless_failed(Self::prepare_files) {
@@ -241,12 +239,7 @@ impl Flusher {
             if elapsed < MIN_MAINTENANCE_INTERVAL {
                 return Ok(());
             }
-            if flusher.last_maintenance.replace(now.monotonic).is_none() {
-                let reader = Reader::new(flusher.shared.clone());
-                let follower = reader.register_follower(reader.get_end_cursor());
-                flusher.start_follower = Some((now.monotonic + RECONNECTION_TIME, follower));
-            }
-            flusher.start_follower.take_if(|(end_time, _)| now.monotonic >= *end_time);
+            flusher.last_maintenance = Some(now.monotonic);
             if std::mem::take(&mut flusher.postponed_steps).contains(&Step::PostingsBuild) {
                 flusher.select_postings_build();
             }

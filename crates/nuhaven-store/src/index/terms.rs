@@ -71,6 +71,11 @@ pub fn list_header_terms(header: Option<&Header>, notes: &DeliveryNotes) -> Head
     terms
 }
 
+/// Returns the header's timestamp, rounded down to a millisecond.
+pub fn find_timestamp_micros(terms: &[Term]) -> Option<u64> {
+    terms.iter().find(|&term| term >> VALUE_BITS == Kind::Time as u64).map(|term| (term & MAX_VALUE) * 1000)
+}
+
 /// Returns the terms that need no header.
 pub fn iter_entry_terms(entry: &StoredEntry) -> impl Iterator<Item = Term> + use<> {
     let rare_term = match entry {

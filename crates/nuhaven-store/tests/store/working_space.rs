@@ -85,16 +85,20 @@ fn dropped_follower_holds_nothing() {
 }
 
 #[test]
-fn catch_up_after_a_start_waits_5_s_for_clients_to_reconnect() {
-    let mut store = open_store(&MemoryFileSystem::default(), 1);
-    store.flusher.run_maintenance(store.now).unwrap();
-    deliver_in_one_batch(&mut store, &create_backlog(0, 3));
-    let is_pruned = [4, 5].map(|seconds| {
-        store.now.monotonic = Duration::from_secs(seconds);
-        store.flusher.run_maintenance(store.now).unwrap();
-        store.reader.get_oldest_cursor().position() > 0
-    });
-    assert_eq!(is_pruned, [false, true]);
+fn only_a_catch_up_after_a_start_waits_5_s_for_clients_to_reconnect() {
+    // The messages have timestamp 0.
+    for (start_micros, expected) in [(1_000_000, [false, true]), (0, [true, true])] {
+        let mut store = open_store(&MemoryFileSystem::default(), 1);
+        store.now.unix_micros = start_micros;
+        store.flusher.advance_clock(store.now);
+        deliver_in_one_batch(&mut store, &create_backlog(0, 3));
+        let is_pruned = [4, 5].map(|seconds| {
+            store.now.monotonic = Duration::from_secs(seconds);
+            store.flusher.run_maintenance(store.now).unwrap();
+            store.reader.get_oldest_cursor().position() > 0
+        });
+        assert_eq!(is_pruned, expected, "start_micros {start_micros}");
+    }
 }
 
 #[test]
