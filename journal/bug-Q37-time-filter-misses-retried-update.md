@@ -25,3 +25,5 @@ so the client fails over. Test: `pruned_alias_that_a_time_range_may_select_is_no
 
 **Only the first copy pruned (open).** The node no longer has that copy's timestamp, takes it as matching, and omits the second copy as an alias. The opposite assumption would repeat the update
 for every client whose range holds both, so it was not built. A fix must store the timestamp of each pruned copy, which changes the log format: `known_issue_q37`.
+
+**Closed** by [checkpoints that compare `origin_seq`](checkpoint-marks.md), which replaced the expected-failure test.

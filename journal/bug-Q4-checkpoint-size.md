@@ -21,3 +21,5 @@ The buffer pool and the transfer timeouts no longer refuse a size for good eithe
 **Test.** `node_accepts_its_own_checkpoint_above_8_mib`, and `known_issue_q4_checkpoint_size_does_not_depend_on_past_incarnations` for the open part.
 
 **Cost.** Two checkpoints above 32 MiB each can together exceed the pool of 64 MiB.
+
+**Closed** by [checkpoints that compare `origin_seq`](checkpoint-marks.md), which replaced the expected-failure test.

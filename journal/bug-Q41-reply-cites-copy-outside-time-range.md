@@ -1,4 +1,4 @@
-# Q41 (open): a reply cites the copy of an update that a time range omits
+# Q41: a reply cites the copy of an update that a time range omits
 
 **Found by** a tester of the clients (model-labelled), on real processes.
 
@@ -9,3 +9,5 @@
 **Not tried.** A fix must look up the later copies of every cited id, and cannot cover a reply that precedes the retry in the log.
 
 **Test.** `known_issue_q41_reply_cites_the_copy_outside_the_time_range`.
+
+**Closed** by [checkpoints that compare `origin_seq`](checkpoint-marks.md), which replaced the expected-failure test.

@@ -1,4 +1,4 @@
-# Q42 (open): adjacent time ranges return a retried update twice
+# Q42: adjacent time ranges return a retried update twice
 
 **Found by** a review of the fix of [Q37](bug-Q37-time-filter-misses-retried-update.md), which causes it.
 
@@ -9,3 +9,5 @@
 **Why that fix stays.** Without it, a client of one range lost the update silently, which is worse. The repeat was already possible across two nodes with opposite orders.
 
 **Test.** `known_issue_q42_adjacent_time_ranges_return_an_update_twice`.
+
+**Closed** by [checkpoints that compare `origin_seq`](checkpoint-marks.md), which replaced the expected-failure test.

@@ -25,6 +25,7 @@ The last but one choice has a cost. If a sender has forked, and the node has bot
   already allows, and the command ends with one short request for them. That request also finds a fork below a mark, which the client cannot tell from an ancestor.
 - **A gap over carriers is a gap like any other.** Only the node that has it gives it an entry, so each client from another node got a false gap, and after pruning a false 410. A later original of the sender now covers it.
 - **A mark can be expanded once.** A recovering node records gaps in any order of chains, so one can follow the marked chain. The stream keeps the bound for gaps after it has dropped the entries.
+- **Each mark can be expanded by itself.** A request with a mark on each of k chains then takes k² steps and as much memory. One expansion now visits each chain once.
 - **A position is a record.** A carrier of a recorded update takes a position and yields no line, so `last=N` counts those too.
 
 ## Result

@@ -3,7 +3,8 @@
 //! The first update of a chain names its `prior`, so every node that has the chain derives the same ancestors. Only a
 //! stable first update is marked, because other nodes may never get any other.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use nuhaven_client::types::{AncestorsMark, Checkpoint};
 use nuhaven_proto::recorded::{FirstPrior, UpdateChain};
@@ -52,12 +53,17 @@ impl Chains {
         self.find_first_prior(slot).flatten().is_some()
     }
 
-    pub fn trace_ancestry(&self, mut slot: Slot) -> Ancestry {
+    fn trace_ancestry(&self, slot: Slot) -> Ancestry {
+        self.trace_new_ancestry(slot, &mut BTreeSet::new())
+    }
+
+    /// Ends at a chain in `traced_chains`, to which it adds the others. Any number of marks thus visits each chain once.
+    pub fn trace_new_ancestry(&self, mut slot: Slot, traced_chains: &mut BTreeSet<Slot>) -> Ancestry {
         let mut slots = Vec::new();
         loop {
             match self.find_first_prior(slot) {
-                Some(Some(prior)) => slot = prior,
-                Some(None) => return Ancestry { slots, unknown_chain: None },
+                Some(Some(prior)) if traced_chains.insert(slot.chain()) => slot = prior,
+                Some(_) => return Ancestry { slots, unknown_chain: None },
                 None => return Ancestry { slots, unknown_chain: Some(slot.chain()) },
             }
             slots.push(slot);

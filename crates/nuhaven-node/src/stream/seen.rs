@@ -3,7 +3,8 @@
 //! A chain is recorded as a prefix, so that is one comparison of `origin_seq`. Two kinds of checkpoint entry stand for
 //! further ones, which a node derives from its own chains: an entry with the `ancestors` mark, and one that names a carrier.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nuhaven_client::types::Checkpoint;
 use nuhaven_proto::recorded::{FirstPrior, UpdateChain};
@@ -103,26 +104,34 @@ impl SeenSet {
         is_expired: impl Fn(MemberId) -> bool,
         is_selected: impl Fn(MemberId) -> bool,
     ) -> Result<(), StreamError> {
-        let (mut entries, mut added_slots, mut unknown_chains) = (self.entries.clone(), Vec::new(), Vec::new());
-        for entry in &mut entries {
-            let is_resolved = match entry.state {
-                EntryState::Resolved => continue,
-                EntryState::Carrier if reader.contains_slot(entry.last) => {
-                    added_slots.extend(list_carried_slots(reader, entry.last)?);
-                    true
+        let (mut entries, mut added_slots) = (self.entries.clone(), Vec::new());
+        // The highest chain at which an ancestry ends early, by sender and by whether the node has stopped waiting.
+        let mut unknown_chains = BTreeMap::<(MemberId, bool), Slot>::new();
+        for entries in entries.chunk_by_mut(|first, second| first.last.sender == second.last.sender) {
+            let sender = entries[0].last.sender;
+            let (chains, mut traced_chains) = (LazyCell::new(|| Chains::read(reader, sender)), BTreeSet::new());
+            for entry in entries {
+                let is_resolved = match entry.state {
+                    EntryState::Resolved => continue,
+                    EntryState::Carrier if reader.contains_slot(entry.last) => {
+                        added_slots.extend(list_carried_slots(reader, entry.last)?);
+                        true
+                    }
+                    EntryState::Carrier => is_expired(sender),
+                    EntryState::Marked => {
+                        let is_resolved = chains.find(entry.last).is_some() || is_expired(sender);
+                        let ancestry = chains.trace_new_ancestry(entry.last, &mut traced_chains);
+                        added_slots.extend(ancestry.slots);
+                        if let Some(chain) = ancestry.unknown_chain {
+                            let highest_chain = unknown_chains.entry((sender, is_resolved)).or_insert(chain);
+                            *highest_chain = chain.max(*highest_chain);
+                        }
+                        is_resolved
+                    }
+                };
+                if is_resolved {
+                    entry.state = EntryState::Resolved;
                 }
-                EntryState::Carrier => is_expired(entry.last.sender),
-                EntryState::Marked => {
-                    let chains = Chains::read(reader, entry.last.sender);
-                    let is_resolved = chains.find(entry.last).is_some() || is_expired(entry.last.sender);
-                    let ancestry = chains.trace_ancestry(entry.last);
-                    added_slots.extend(ancestry.slots);
-                    unknown_chains.extend(ancestry.unknown_chain.map(|chain| (chain, is_resolved)));
-                    is_resolved
-                }
-            };
-            if is_resolved {
-                entry.state = EntryState::Resolved;
             }
         }
         self.entries = entries;
@@ -134,8 +143,7 @@ impl SeenSet {
         let mut pruned_slots = if unknown_chains.is_empty() { Vec::new() } else { reader.get_pruned_frontier().1 };
         pruned_slots.sort_unstable();
         let mut assumed_slots = Vec::new();
-        for (unknown_chain, is_final) in unknown_chains {
-            let sender = unknown_chain.sender;
+        for ((sender, is_final), unknown_chain) in unknown_chains {
             let pruned_slots = get_range(&pruned_slots, *Slot::range_of(sender).start()..unknown_chain);
             assumed_slots.extend_from_slice(pruned_slots);
             if is_final && !self.covers_gap(unknown_chain) {

@@ -96,6 +96,18 @@ fn same_key_with_other_content_stays_a_message() {
 }
 
 #[test]
+#[should_panic(expected = "known issue U7")]
+fn known_issue_u7_failover_between_old_copies_in_opposite_orders_repeats_the_update() {
+    let mut network = Network::create(4, |_| {});
+    let [first, second] = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[create_plain(&first), create_copy(&second, &first)]);
+    node.start();
+    assert_eq!(node.resume(&create_checkpoint(&first), "").read_ids(), [""; 0], "precondition: the same order");
+    assert_eq!(node.resume(&create_checkpoint(&second), "").read_ids(), [""; 0], "known issue U7");
+}
+
+#[test]
 fn unverified_link_is_neither_a_link_nor_a_reply() {
     let mut network = Network::create(4, |_| {});
     let mut sender = Incarnation::new(&network, 2, 1);

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use nuhaven_client::types::{Checkpoint, Delivery, Heartbeat, NodeState, StreamLine};
+use nuhaven_client::types::{AncestorsMark, Checkpoint, Delivery, Heartbeat, NodeState, StreamLine};
 use nuhaven_node::files::{read_key, read_roster};
 use nuhaven_node::stream::{AliasResolver, DeliveryStream, NodeView, Output, StreamError, StreamOptions};
 use nuhaven_proto::keys::NodeKey;
@@ -282,6 +282,23 @@ fn mark_does_not_cover_a_fork() {
     assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap(), list_ids(&forks));
     for _ in 0..2 {
         assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap(), [""; 0]);
+    }
+}
+
+#[test]
+fn any_subset_of_marks_covers_the_chains_below_the_highest() {
+    let mut sender = Sender::new();
+    let messages = sender.sign_chains(5);
+    let mut log = Log::new(&sender, &messages);
+    for subset in 1..32_usize {
+        let mut checkpoint = Checkpoint::default();
+        for index in (0..5).filter(|index| subset >> index & 1 == 1) {
+            let seq = messages[2 * index].header().slot().seq.0;
+            checkpoint.apply_mark(&AncestorsMark { sender_id: 0, seq, covers: Vec::new() });
+        }
+        let expected = list_ids(&messages[2 * subset.ilog2() as usize + 1..]);
+        assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap(), expected, "subset {subset:05b}");
+        assert_eq!(checkpoint.entries().count(), 1, "subset {subset:05b}");
     }
 }
 
