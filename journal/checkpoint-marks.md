@@ -35,4 +35,5 @@ that record the same updates from different slots. `released_and_current_clients
 
 The stream is a state machine that returns the reads that it needs. The HTTP driver shares them and moves them off its thread, and the simulator runs them inline.
 
-**Cost.** Copies in history of release 0.6.0 and earlier keep their stored marks, but nothing compares them with a checkpoint. If two nodes have them in opposite orders, a failover between the two copies repeats the update.
+**Old copies.** The first version compared no copy of release 0.6.0 or earlier with a checkpoint. A regression test showed a repeat after a failover between two nodes that store them in opposite orders.
+A stream now reads the stored aliases once, at its start, and only if the client lacks a message of format 1. It no longer waits for a copy that the node lacks, or rewrites citations, so those cases of U7 remain for old history.

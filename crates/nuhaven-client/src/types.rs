@@ -176,7 +176,7 @@ pub struct Alias {
     #[schema(value_type = String)]
     pub seq: u64,
     pub prev: Option<String>,
-    /// The copy that precedes this one in the log.
+    /// The copy that precedes this one in the log, or that the checkpoint contains.
     pub duplicate_of: String,
     /// Present with `header=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -64,7 +64,14 @@ impl Format {
         self.write_line(output, cursor, |output| JsonWriter(output).write_value(&line));
     }
 
-    fn write_alias(self, output: &mut Vec<u8>, cursor: Cursor, header: &Header, original: MessageId, roster: &Roster) {
+    pub(super) fn write_alias(
+        self,
+        output: &mut Vec<u8>,
+        cursor: Cursor,
+        header: &Header,
+        original: MessageId,
+        roster: &Roster,
+    ) {
         let header = &header.to_original();
         let (slot, signature) = (header.slot(), header.signature());
         let line = StreamLine::Alias(types::Alias {

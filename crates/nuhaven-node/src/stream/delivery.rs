@@ -1,15 +1,16 @@
 //! The state machine of one delivery stream.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use nuhaven_client::types::{AncestorsMark, BLOCKED_TIMEOUT, Checkpoint, Heartbeat, NodeState, Progress, StreamLine};
+use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
-use nuhaven_proto::types::{MemberId, Slot};
+use nuhaven_proto::types::{MemberId, MessageId, Slot};
 use nuhaven_store::{Cursor, Filter, Follower, ReadError, Reader};
 
-use super::alias::AliasResolver;
+use super::alias::{AliasResolver, find_seen_copies};
 use super::ancestors::Compactor;
 use super::chunk::{Chunk, ChunkRequest, Format, SlotRange};
 use super::progress::{FrontierReport, MAX_ENTRIES_PER_LINE, create_entry, list_segment_entries};
@@ -134,6 +135,8 @@ pub struct DeliveryStream {
     follower: Follower,
     /// Empty once the stream has passed its checkpoint.
     seen: SeenSet,
+    /// See [`find_seen_copies`].
+    seen_copies: BTreeMap<Slot, (Header, MessageId)>,
     has_checkpoint: bool,
     compactor: Option<Compactor>,
     /// The pruned ranges that the checkpoint lacks, which precede the records after `cursor`.
@@ -169,6 +172,7 @@ impl DeliveryStream {
             options,
             follower,
             seen: SeenSet::default(),
+            seen_copies: BTreeMap::new(),
             has_checkpoint: false,
             compactor: None,
             pruned_gaps: VecDeque::new(),
@@ -206,9 +210,10 @@ impl DeliveryStream {
         let frontier_report = options.filter.as_ref().map(|_| FrontierReport::new(reader, &seen, Duration::ZERO));
         let end = frontier_report.as_ref().map_or_else(|| reader.get_end_cursor(), |report| report.cursor);
         let compactor = options.with_ancestors.then(|| Compactor::new(reader, checkpoint, |slot| seen.contains(slot)));
+        let seen_copies = find_seen_copies(reader, start, |slot| seen.contains(slot))?;
         seen.remove_passed_entries(reader, start);
         let stream = Self::new(reader, options, start..end)?;
-        Ok(Self { seen, has_checkpoint: true, compactor, pruned_gaps, frontier_report, ..stream })
+        Ok(Self { seen, seen_copies, has_checkpoint: true, compactor, pruned_gaps, frontier_report, ..stream })
     }
 
     /// Returns the next output, and runs the reads that it needs on this thread.
@@ -495,7 +500,9 @@ impl DeliveryStream {
             {
                 compactor.add_chains(reader, &[record.slots.last]);
             }
-            let is_unchanged = slots == Some(record.slots);
+            let seen_copy = slots.and_then(|slots| self.seen_copies.remove(&slots.last));
+            let slots = slots.filter(|_| seen_copy.is_none() || self.options.format.with_aliases);
+            let is_unchanged = slots == Some(record.slots) && seen_copy.is_none();
             self.options.limit -= u64::from(slots.is_some());
             if is_unchanged {
                 range = if range.is_empty() { record.byte_range.start } else { range.start }..record.byte_range.end;
@@ -506,10 +513,12 @@ impl DeliveryStream {
                 continue;
             }
             copied.extend_from_slice(&chunk.bytes[std::mem::take(&mut range)]);
-            match slots {
-                Some(slots) if is_unchanged => copied.extend(self.encode_heartbeat(node, vec![slots.last], Vec::new())),
-                Some(slots) => self.options.format.write_gap(&mut copied, record.cursor, slots, node.roster),
-                None => {}
+            let format = self.options.format;
+            match (slots, seen_copy) {
+                (None, _) => {}
+                (_, Some((header, id))) => format.write_alias(&mut copied, record.cursor, &header, id, node.roster),
+                (Some(slots), _) if !is_unchanged => format.write_gap(&mut copied, record.cursor, slots, node.roster),
+                (Some(slots), _) => copied.extend(self.encode_heartbeat(node, vec![slots.last], Vec::new())),
             }
         }
         self.cursor = end;

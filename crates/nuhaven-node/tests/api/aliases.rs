@@ -96,15 +96,31 @@ fn same_key_with_other_content_stays_a_message() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U7")]
-fn known_issue_u7_failover_between_old_copies_in_opposite_orders_repeats_the_update() {
+fn failover_between_opposite_orders_yields_the_update_once() {
     let mut network = Network::create(4, |_| {});
-    let [first, second] = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
+    let copies = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
+    let other = Incarnation::new(&network, 2, 3).sign_text("other");
+    for (index, node) in network.nodes[..2].iter_mut().enumerate() {
+        let (first, second) = (&copies[index], &copies[1 - index]);
+        write_deliveries(node, &[create_plain(first), create_plain(&other), create_copy(second, first)]);
+        node.start();
+        for (seen, unseen) in [(first, second), (second, first)] {
+            assert_eq!(node.resume(&create_checkpoint(seen), "").read_ids(), [get_id(&other)]);
+            let pairs = read_id_pairs(node.resume(&create_checkpoint(seen), "aliases=true"));
+            assert!(pairs.len() == 2 && pairs.contains(&(get_id(unseen), Some(get_id(seen)))), "{pairs:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue U7")]
+fn known_issue_u7_node_that_lacks_the_seen_old_copy_repeats_the_update() {
+    let mut network = Network::create(4, |_| {});
+    let [unseen, seen] = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
     let node = &mut network.nodes[0];
-    write_deliveries(node, &[create_plain(&first), create_copy(&second, &first)]);
+    write_deliveries(node, &[create_plain(&unseen)]);
     node.start();
-    assert_eq!(node.resume(&create_checkpoint(&first), "").read_ids(), [""; 0], "precondition: the same order");
-    assert_eq!(node.resume(&create_checkpoint(&second), "").read_ids(), [""; 0], "known issue U7");
+    assert_eq!(node.resume(&create_checkpoint(&seen), "").read_ids(), [""; 0], "known issue U7");
 }
 
 #[test]
@@ -178,6 +194,9 @@ fn unrepairable_copy_is_one_gap_and_blocks_no_read() {
         assert_eq!(read_lines(node.get("/v1/deliveries?last=2")).last(), expected.last());
         let intact_id = get_id(&copies[1 - damaged_index]);
         assert_eq!(node.get(&format!("/v1/messages/{intact_id}/replies")).read_ids(), [get_id(&reply)]);
+        // A client that got the second copy at another node does not get the first as a record.
+        let lines = read_lines(node.resume(&create_checkpoint(&copies[1]), "aliases=true"));
+        assert!(!lines.contains(&format!("{first_id} []")), "{lines:?}");
     }
 }
 
