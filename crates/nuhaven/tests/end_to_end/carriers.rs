@@ -7,10 +7,10 @@ use rustix::process::Signal;
 
 use crate::support::{Process, Testnet, select_node, wait_until};
 
-const EXAMPLE_DIRECTORIES: [&str; 2] = ["tests/release-0.6.0", "../../examples"];
+const EXAMPLE_PREFIXES: [&str; 2] = ["tests/release-0.6.0/released_", "../../examples/"];
 
-fn create_example(testnet: &Testnet, directory: &str, name: &str) -> Command {
-    let mut command = Command::new(format!("{}/{directory}/{name}", env!("CARGO_MANIFEST_DIR")));
+fn create_example(testnet: &Testnet, prefix: &str, name: &str) -> Command {
+    let mut command = Command::new(format!("{}/{prefix}{name}", env!("CARGO_MANIFEST_DIR")));
     command.env("NUHAVEN_TOKEN", &testnet.nodes[0].token);
     command
 }
@@ -18,8 +18,8 @@ fn create_example(testnet: &Testnet, directory: &str, name: &str) -> Command {
 #[test]
 fn released_and_current_clients_fail_over_after_renumbered_updates_without_a_repeat() {
     let testnet = Testnet::start(10);
-    let subscribers = EXAMPLE_DIRECTORIES.map(|directory| {
-        let mut command = create_example(&testnet, directory, "subscribe.py");
+    let subscribers = EXAMPLE_PREFIXES.map(|prefix| {
+        let mut command = create_example(&testnet, prefix, "subscribe.py");
         for node in &testnet.nodes[1..3] {
             command.arg(&node.api).arg(node.config.with_file_name("read.token"));
         }
@@ -30,16 +30,16 @@ fn released_and_current_clients_fail_over_after_renumbered_updates_without_a_rep
     let wait_for_text = |text| {
         wait_until(text, || subscribers.iter().all(|subscriber| subscriber.read_stdout().contains(text)));
     };
-    let publish_text = |directory, text: &str| {
-        Process::spawn(create_example(&testnet, directory, "publish.py").arg(&testnet.nodes[0].api), text.as_bytes())
+    let publish_text = |prefix, text: &str| {
+        Process::spawn(create_example(&testnet, prefix, "publish.py").arg(&testnet.nodes[0].api), text.as_bytes())
     };
-    Process::spawn(create_example(&testnet, EXAMPLE_DIRECTORIES[0], "curl.sh").arg(&testnet.nodes[0].api), b"")
+    Process::spawn(create_example(&testnet, EXAMPLE_PREFIXES[0], "curl.sh").arg(&testnet.nodes[0].api), b"")
         .expect_success();
     wait_for_text("Use Route 12");
 
     // Without these members no update is delivered, and their revocation is too steep a step to keep a `seq`.
     (6..10).for_each(|index| testnet.signal_node(index, Signal::KILL));
-    let publishers = EXAMPLE_DIRECTORIES.map(|directory| publish_text(directory, "closed"));
+    let publishers = EXAMPLE_PREFIXES.map(|prefix| publish_text(prefix, "closed"));
     assert_eq!(publishers.map(|publisher| publisher.expect_json()["state"].clone()), ["pending"; 2]);
     fs::copy(testnet.resolve_path("testnet/roster.bin"), testnet.resolve_path("latest")).unwrap();
     for node in &testnet.nodes[6..] {
@@ -54,7 +54,7 @@ fn released_and_current_clients_fail_over_after_renumbered_updates_without_a_rep
     });
 
     testnet.kill_node(1);
-    publish_text(EXAMPLE_DIRECTORIES[0], "reopened").expect_success();
+    publish_text(EXAMPLE_PREFIXES[0], "reopened").expect_success();
     wait_for_text("reopened");
     let expected_lines = ["Route 9 is closed", "Use Route 12", "closed", "closed", "reopened"]
         .map(|text| format!("'node-0000': '{text}'\n"));

@@ -73,6 +73,25 @@ fn examples_ignore_proxy_variables() {
 }
 
 #[test]
+fn repeated_commands_with_first_attempt_publish_one_update() {
+    let (testnet, time) = (Testnet::start(1), jiff::Timestamp::now().to_string());
+    let run_example = |time: &str| {
+        let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/publish.py"));
+        command
+            .env("NUHAVEN_TOKEN", &testnet.nodes[0].token)
+            .env("IDEMPOTENCY_KEY", "python")
+            .env("FIRST_ATTEMPT", time);
+        Process::spawn(command.arg(&testnet.nodes[0].api), b"closed")
+    };
+    let run_cli =
+        |time: &str| testnet.spawn_client(0, &format!("publish --json --idempotency-key cli --first-attempt {time}"));
+    for run_command in [&run_example as &dyn Fn(&str) -> Process, &run_cli] {
+        run_command("yesterday").expect_failure("first_attempt");
+        assert_eq!(run_command(&time).expect_json()["id"], run_command(&time).expect_json()["id"]);
+    }
+}
+
+#[test]
 fn examples_refuse_plain_http_beyond_loopback() {
     for name in ["curl.sh", "publish.py", "subscribe.py"] {
         let mut command = Command::new(format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR")));
