@@ -10,7 +10,7 @@ use crate::node::*;
 /// Injects `message` again on its route, with a reroute that the member at `signer_index` has signed.
 fn inject_rerouted_copy(node: &mut Node, message: &Message, signer_index: usize, nonce: u32) {
     let (key, header) = (node.scenario.derive_key(signer_index), message.header());
-    let reroute = Reroute::sign(&key, 1, header.id(), header.timestamp_micros() as u16, nonce);
+    let reroute = Reroute::sign(&key, 1, header.id(), header.route_hint(), nonce);
     let routed = RoutedMessage { message: message.clone(), reroute: Some(Box::new(reroute)) };
     node.engine.handle_packet(node.now, SENDER, Class::Inject, routed.encode());
 }
