@@ -87,6 +87,7 @@ fn create_probe_reply(context: &mut Context, peer: MemberId, probe: &Probe) -> P
         roster: RosterSummary { version, digest },
         position: context.votes.get_position(peer).map(|position| StreamPosition { number: u64::MAX, ..position }),
         is_voting: true,
+        is_cut_off: false,
         evidence_digest: context.rng.random(),
     }
 }

@@ -29,6 +29,7 @@ impl Engine {
             roster: self.get_roster_summary(),
             position: self.announcer.renew_subscription(now, peer),
             is_voting: self.get_permission() == Permission::All,
+            is_cut_off: self.liveness.is_disconnected(),
             evidence_digest: self.broadcast.evidence().digest(),
         };
         self.send_reply(peer, &Packet::ProbeReply(reply));
@@ -57,6 +58,7 @@ impl Engine {
         {
             self.liveness.record_change();
         }
+        self.liveness.record_cut_off(peer, reply.is_cut_off);
         if has_returned {
             self.relay.handle_peer_return(now, peer);
         }

@@ -225,7 +225,7 @@ impl Engine {
 
     pub(super) fn maintain_outbox(&mut self, queues: &dyn SendQueues) {
         let is_quorum_voting = self.state() == NodeState::Ready
-            && self.liveness.voting_count() >= self.get_required_voter_count()
+            && self.liveness.deciding_count() >= self.get_required_voter_count()
             && self.has_own_deliveries();
         self.run_publisher(|publisher, context| publisher.maintain_phase(context, is_quorum_voting));
         self.retry_own_messages(queues);

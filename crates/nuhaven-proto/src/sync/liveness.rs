@@ -45,6 +45,7 @@ struct Peer {
     /// The age of the probe in the last reply. Unlike `round_trip_time`, it includes the longest delays.
     reply_delay: Option<Duration>,
     is_following: bool,
+    is_cut_off: bool,
     stream: Option<u32>,
 }
 
@@ -65,6 +66,7 @@ pub struct Liveness {
     silence_check_at: Option<Duration>,
     responsive_count: usize,
     voting_count: usize,
+    deciding_count: usize,
     is_disconnected: bool,
 }
 
@@ -111,6 +113,11 @@ impl Liveness {
     /// The responsive members of the sample that are not known to follow or recover.
     pub fn voting_count(&self) -> usize {
         self.voting_count
+    }
+
+    /// The voting members of the sample that are not known to lack a quorum themselves.
+    pub fn deciding_count(&self) -> usize {
+        self.deciding_count
     }
 
     pub fn get_heard_time(&self, member: MemberId) -> Option<Duration> {
@@ -179,6 +186,13 @@ impl Liveness {
         (peer.heard_at, peer.unanswered_count, peer.is_following, self.replied_at) = (Some(now), 0, !is_voting, now);
         peer.has_replied = true;
         Some(was_unresponsive)
+    }
+
+    /// Records what a reply says about the connectivity of `member`. A change usually affects other members too.
+    pub fn record_cut_off(&mut self, member: MemberId, is_cut_off: bool) {
+        if std::mem::replace(&mut self.peers[member].is_cut_off, is_cut_off) != is_cut_off {
+            self.extra_probe_count += PROBES_PER_CHANGE;
+        }
     }
 
     /// Records that a reply has revealed a returned member or lost frames.
@@ -260,7 +274,9 @@ impl Liveness {
         let sample = samples.current();
         self.median_round_trip_time = self.round_trip_times.compute();
         self.responsive_count = sample.members().iter().filter(|&&member| self.is_responsive(now, member)).count();
-        self.voting_count = sample.members().iter().filter(|&&member| self.is_voting(now, member)).count();
+        let voters = sample.members().iter().filter(|&&member| self.is_voting(now, member));
+        (self.voting_count, self.deciding_count) =
+            (voters.clone().count(), voters.filter(|&&member| !self.peers[member].is_cut_off).count());
         let is_disconnected = self.responsive_count < sample.thresholds.commit_threshold.into();
         std::mem::replace(&mut self.is_disconnected, is_disconnected) && !is_disconnected
     }

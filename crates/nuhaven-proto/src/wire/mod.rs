@@ -128,6 +128,8 @@ pub struct ProbeReply {
     pub position: Option<StreamPosition>,
     /// If false, the responder sends no frames of [`StreamKind::Votes`].
     pub is_voting: bool,
+    /// Whether too few members answer the responder for it to decide a message.
+    pub is_cut_off: bool,
     pub evidence_digest: u64,
 }
 
