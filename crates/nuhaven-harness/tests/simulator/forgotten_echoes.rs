@@ -2,7 +2,7 @@
 
 use nuhaven_harness::scenario::Operation::{Restart, Wipe};
 use nuhaven_harness::simulator::Action;
-use nuhaven_proto::engine::{Mode, NodeState};
+use nuhaven_proto::engine::NodeState;
 use nuhaven_proto::message::Message;
 
 use crate::byzantine::{Attack, is_vote_packet};
@@ -72,7 +72,6 @@ fn node_that_votes_during_a_search_for_pruned_history_echoes_no_second_version()
     (0..75).for_each(|_| attack.run_step());
     attack.offer_message(&second, [WIPED]);
     (0..25).for_each(|_| attack.run_step());
-    let status = attack.simulation.get_engine(WIPED).get_status();
-    assert_eq!((status.state, status.mode), (NodeState::Recovering, Mode::Voting), "precondition: the search goes on");
+    assert_eq!(attack.simulation.get_engine(WIPED).state(), NodeState::Recovering, "precondition: the search goes on");
     assert_eq!(attack.count_votes(&second), [0; 3]);
 }

@@ -30,7 +30,7 @@ fn create_script(segment_size: u64) -> Script {
 fn assert_latency_during_attack(report: &Report, segment_size: u64) {
     let latencies = &report.latencies.p99_ms_by_second[ATTACK_MS.start as usize / 1000..ATTACK_MS.end as usize / 1000];
     assert!(latencies.iter().all(|p99_ms| p99_ms.unwrap() < 1200.0), "p99_ms_by_second {latencies:?}");
-    assert_eq!(report.engine_counters.get("blocking_read_micros"), 0);
+    assert_eq!(report.engine_counters.get("blocking_read_micros"), 0, "segment_size {segment_size}");
     assert!(segment_size > SMALL_SEGMENT_SIZE || report.engine_counters.get("background_reads") > 0);
 }
 
