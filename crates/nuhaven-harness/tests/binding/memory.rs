@@ -20,7 +20,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MAX_RESIDENT_BYTES: u64 = 512_000_000;
 const HOSTILE_SENDERS: Range<u16> = 2400..3000;
-const HOSTILE_VOTER_RANKS: Range<usize> = 412..512;
+const HOSTILE_VOTER_COUNT: usize = 100;
+const SAMPLE_SIZE: usize = 512;
 /// All hostile senders are hubs, whose echo window is then 1,565.
 const CHAIN_LENGTH: u32 = 1550;
 /// Up to this many messages of each sender are delivered, one every 3 s, so that no chain is idle.
@@ -52,12 +53,12 @@ fn read_peak_bytes() -> u64 {
 }
 
 /// The senders use most of the default budget for messages with `link_count` links, of which the node gets those that
-/// `is_sent` selects.
-fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
+/// `is_sent` selects. `echo_count` voters echo the tips.
+fn assert_memory_bound(link_count: usize, echo_count: usize, is_sent: impl Fn(u32) -> bool) {
     let directory = tempfile::tempdir().unwrap();
     let mut node = start_node(directory.path());
     node.run_steps(200);
-    send_votes(&mut node, 0..512, &[], Votes::ECHO);
+    send_votes(&mut node, 0..SAMPLE_SIZE, &[], Votes::ECHO);
     node.run_steps(200);
     assert_eq!(node.engine.state(), NodeState::Ready, "precondition: the node echoes");
     let (mut tips, mut prefixes) = (Vec::new(), Vec::<Vec<MessageRef>>::new());
@@ -91,7 +92,7 @@ fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
             send_votes(&mut node, 0..FEEDBACK_THRESHOLD, &prefixes[delivered_count], Votes::DELIVERED);
             delivered_count += 1;
         } else if index % period == period / 2 && is_sent(index) {
-            send_votes(&mut node, HOSTILE_VOTER_RANKS, &references, Votes::ECHO);
+            send_votes(&mut node, SAMPLE_SIZE - echo_count..SAMPLE_SIZE, &references, Votes::ECHO);
         }
     }
     let (delivery_count, version_count) = (node.run_steps(100), node.engine.get_status().tracked_messages);
@@ -99,7 +100,9 @@ fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
     println!("sent_count {sent_count}, version_count {version_count}, peak_bytes {peak_bytes}");
     assert_eq!(delivery_count, delivered_count * HOSTILE_SENDERS.len(), "precondition: every chain advances");
     assert!(version_count + delivery_count >= sent_count * 99 / 100, "precondition: the node stores the messages");
+    // A new process has none of the pages that the allocator retains.
     drop(node);
+    mimalloc::collect(true);
     start_node(directory.path()).run_steps(200);
     let peak_bytes = read_peak_bytes();
     println!("peak_bytes {peak_bytes} after a restart");
@@ -109,23 +112,23 @@ fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
 #[test]
 #[ignore = "signs and verifies 950,000 messages"]
 fn full_windows_of_advancing_chains_stay_within_512_mb() {
-    assert_memory_bound(0, |_| true);
+    assert_memory_bound(0, HOSTILE_VOTER_COUNT, |_| true);
 }
 
 #[test]
 #[ignore = "signs and verifies 950,000 messages"]
 fn full_windows_of_messages_with_links_stay_within_512_mb() {
-    assert_memory_bound(64, |_| true);
+    assert_memory_bound(64, FEEDBACK_THRESHOLD, |_| true);
 }
 
 #[test]
 #[ignore = "signs and verifies 950,000 messages"]
 fn full_windows_that_get_no_echo_stay_within_512_mb() {
-    assert_memory_bound(16, |index| index != DELIVERED_COUNT);
+    assert_memory_bound(16, HOSTILE_VOTER_COUNT, |index| index != DELIVERED_COUNT);
 }
 
 #[test]
 #[ignore = "signs 950,000 messages"]
 fn advancing_chains_with_holes_stay_within_512_mb() {
-    assert_memory_bound(0, |index| index % 2 == 1);
+    assert_memory_bound(0, HOSTILE_VOTER_COUNT, |index| index % 2 == 1);
 }

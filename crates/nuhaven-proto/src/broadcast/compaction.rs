@@ -17,8 +17,10 @@ use crate::types::{MemberId, Votes};
 
 /// Up to this total, no chain is compacted.
 const MAX_ACTIVE_VERSIONS: usize = 16_384;
-/// The lagging versions that keep a tally and a header. They take 32 MB, or 120 MB with 64 links each.
+/// The lagging versions that keep a tally and a header. They take about 50 MB.
 pub const MAX_LAGGING_COUNT: usize = 32_768;
+/// A larger header takes the share of several lagging versions.
+const MEAN_HEADER_SIZE: usize = 512;
 const LAG_TIMEOUT: Duration = Duration::from_secs(5);
 /// The [`Version::tally_distance`] of a version whose votes are not counted.
 const NO_TALLY: u32 = u32::MAX;
@@ -125,8 +127,9 @@ impl Chain {
         released.for_each(|version| version.tally = Tally::default());
     }
 
-    fn release_versions(&mut self, now: Duration, share: Option<u32>) {
+    fn release_versions(&mut self, now: Duration, lagging_count: usize, share: usize) {
         let received_before = now.saturating_sub(LAG_TIMEOUT);
+        let share = (lagging_count > share).then_some(share as u32);
         self.compaction.share = share;
         if now >= self.advanced_at + LAG_TIMEOUT {
             if self.get_tally_end() > self.next_index + 1 || now < self.changed_at + LAG_TIMEOUT {
@@ -137,14 +140,19 @@ impl Chain {
             }
             return;
         }
-        let mut first_released_index = self.ends.voted;
         if let Some(share) = share {
             self.compact_to_share(share);
-            first_released_index = first_released_index.min(self.next_index.saturating_add(share));
         }
-        let first_position = self.find_slot(first_released_index.max(self.next_index + 1)).start;
-        let undecided = self.versions.range_mut(first_position..).filter(|version| !version.is_decided);
-        undecided.for_each(|version| version.release_details(received_before));
+        let (mut kept_bytes, voted_end) = (0, self.ends.voted);
+        let max_kept_bytes = share.map_or(lagging_count, |share| share as usize) * MEAN_HEADER_SIZE;
+        let first_position = self.find_slot(self.next_index + 1).start;
+        for version in self.versions.range_mut(first_position..).filter(|version| version.is_lagging(received_before)) {
+            kept_bytes +=
+                version.details.as_ref().map_or(0, |details| details.header.bytes().len().max(MEAN_HEADER_SIZE));
+            if version.index >= voted_end || kept_bytes > max_kept_bytes {
+                version.release_details(received_before);
+            }
+        }
     }
 
     fn count_lagging_versions(&self, now: Duration) -> usize {
@@ -178,7 +186,7 @@ impl Broadcast {
         for (&sender, counts) in senders.iter().zip(counts) {
             let share = compute_fair_share(sender_share, counts.iter().copied());
             for (chain, count) in self.chains[sender].iter_mut().zip(counts) {
-                chain.release_versions(now, (count > share).then_some(share as u32));
+                chain.release_versions(now, count, share);
             }
         }
     }

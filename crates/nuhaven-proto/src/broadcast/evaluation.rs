@@ -413,8 +413,11 @@ impl Broadcast {
     fn try_deliver_head(&mut self, chain: &mut Chain, history: &mut impl History) -> Option<Delivery> {
         let position = chain.find_slot(chain.next_index).find(|&position| chain.versions[position].is_decided)?;
         if chain.versions[position].is_stored() && chain.versions[position].details.is_none() {
-            let positions = position..chain.versions.len().min(position + MAX_LOOKUPS_PER_SENDER);
-            positions.for_each(|position| self.load_header(chain, position, history));
+            for position in position..chain.versions.len().min(position + MAX_LOOKUPS_PER_SENDER) {
+                if chain.versions[position].is_decided {
+                    self.load_header(chain, position, history);
+                }
+            }
         }
         let mut facts = self.collect_vote_facts(chain, position);
         if facts.is_stored {

@@ -161,7 +161,7 @@ fn lagging_headers_with_honest_votes_are_freed_above_the_limit() {
         release_memory_at(&mut node, seconds);
     }
     let header_count = chain.iter().filter_map(|header| node.broadcast.get_header(header.reference())).count();
-    assert_eq!(header_count, MAX_LAGGING_COUNT);
+    assert_eq!(header_count, 1 + MAX_LAGGING_COUNT, "the head and its share");
 }
 
 #[test]
