@@ -77,6 +77,7 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
     let count_disk_losses = || node.observation.lock().history.closed_logs.len();
     loop {
         let disk_loss_count = count_disk_losses();
+        let attempt_time = jiff::Timestamp::now();
         let links = Some(request.links.iter().map(parse_id).collect::<Result<_>>()?);
         // The request stays without a response if the run ends first.
         let exchange =
@@ -89,6 +90,12 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
         let result = send_request(node, &request).await;
         let response = convert_response(&result)?;
         node.observation.lock().history.exchanges[rank] = Exchange { end: host.get_elapsed(), response, ..exchange };
+        // Only pruning moves a node's key horizon within a run.
+        if host.scenario.arguments.retention_bytes.is_some()
+            && !matches!(response, Response::Refused | Response::Rejected)
+        {
+            request.first_attempt.get_or_insert_with(|| attempt_time.to_string());
+        }
         match result {
             Ok(Receipt { state: MessageState::Saved, .. }) => return Ok(()),
             Err(_) if matches!(response, Response::Failed(_)) => return Ok(()),

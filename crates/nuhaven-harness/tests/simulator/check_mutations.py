@@ -17,6 +17,12 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[4]
 SOURCE_DIRECTORY = Path("crates/nuhaven-proto/src")
+MUTATION_DECLARATION = """
+static MUTATION: std::sync::LazyLock<String> =
+    std::sync::LazyLock::new(|| std::env::var("MUTATION").unwrap_or_default());
+"""
+FAULTS_TEST = "simulator::oracle::roster_change_restart_and_disk_loss_under_load_keep_every_promise"
+PRUNING_TEST = "simulator::oracle::node_that_returns_after_pruning_has_gaps_only_if_no_member_retains_the_history"
 
 
 @dataclass(frozen=True)
@@ -28,6 +34,8 @@ class Mutation:
     replacement: str
     test: str
     """The test target and the test's path in it."""
+    promise: str = ""
+    """The oracle must report a violation of it."""
 
 
 MUTATIONS = [
@@ -68,16 +76,16 @@ MUTATIONS = [
     ),
     Mutation(
         "no wait for links",
-        "broadcast/links.rs",
-        "!frontier.contains(link.slot)",
-        "false",
+        "broadcast/evaluation.rs",
+        "(links.is_complete, links.has_mismatch)",
+        "(true, links.has_mismatch)",
         "simulator::rules::echo_waits_for_every_link",
     ),
     Mutation(
         "no link id check",
-        "broadcast/links.rs",
-        "id.is_some_and(|id| id != link.id)",
-        "false",
+        "broadcast/records.rs",
+        "id == update.id",
+        "true",
         "simulator::rules::echo_requires_the_delivered_id_of_a_link",
     ),
     Mutation(
@@ -136,6 +144,102 @@ MUTATIONS = [
         "self.counters[index].saturating_sub(margin.saturating_sub(1))",
         "binding::tagged_commits_require_the_tag_margin",
     ),
+    Mutation(
+        "links are not signed",
+        "publisher/signing.rs",
+        "Content { links, content_type, key_hash: request.key_hash, payload, attributes }",
+        "Content { links: Vec::new(), content_type, key_hash: request.key_hash, payload, attributes }",
+        FAULTS_TEST,
+        "Authenticity",
+    ),
+    Mutation(
+        "every carrier is renumbered",
+        "publisher/signing.rs",
+        "!(context.can_keep_seq)(origin_slot.seq.roster_version())",
+        "true",
+        FAULTS_TEST,
+        "Consistency",
+    ),
+    Mutation(
+        "a repeated carrier is a record",
+        "broadcast/records.rs",
+        "matches!(state, UpdateState::Recorded | UpdateState::Unretained)",
+        "false",
+        FAULTS_TEST,
+        "NoDuplicates",
+    ),
+    Mutation(
+        "a new chain ignores the sender's history",
+        "publisher/signing.rs",
+        "(continuation.last_slot.or(self.state.base.slot), self.get_last_update())",
+        "(continuation.last_slot, continuation.last_slot.and(self.get_last_update()))",
+        FAULTS_TEST,
+        "NoReordering",
+    ),
+    Mutation(
+        "saved keys are not looked up",
+        "publisher/keys.rs",
+        "self.find_saved_key(log, key_hash)",
+        "None",
+        FAULTS_TEST,
+        "Idempotency",
+    ),
+    Mutation(
+        "a pending update is reported as saved",
+        "publisher/outbox.rs",
+        "UpdateState::Pending",
+        "UpdateState::Saved",
+        FAULTS_TEST,
+        "Durability",
+    ),
+    Mutation(
+        "pending updates are never carried",
+        "publisher/signing.rs",
+        "context.now.monotonic < continuation.hold_until && !self.is_settled(context)",
+        "true",
+        FAULTS_TEST,
+        "Liveness",
+    ),
+    Mutation(
+        "a checkpoint covers one record too many",
+        "../../nuhaven-node/src/stream/seen.rs",
+        "self.find_entry(last).map_or(0, |entry| entry.last.end())",
+        "self.find_entry(last).map_or(0, |entry| entry.last.end() + 1)",
+        FAULTS_TEST,
+        "Checkpoints",
+    ),
+    Mutation(
+        "a link into a gap is shown as verified",
+        "broadcast/records.rs",
+        "u64::from(!is_verified)",
+        "0",
+        PRUNING_TEST,
+        "CausalOrder",
+    ),
+    Mutation(
+        "holders of pruned history are ignored",
+        "repair/search.rs",
+        "runs.iter().any(overlaps)",
+        "false",
+        PRUNING_TEST,
+        "Gaps",
+    ),
+    Mutation(
+        "a search waits long for silent members",
+        "repair/search.rs",
+        "if self.is_heard || self.has_served() { GAP_DEADLINE } else { REACHABILITY_TIMEOUT }",
+        "3 * GAP_DEADLINE",
+        PRUNING_TEST,
+        "TotalityTime",
+    ),
+    Mutation(
+        "a message after a gap is never delivered",
+        "broadcast/records.rs",
+        "!self.recorded.is_below_end(slot) && !self.recorded.is_below_carrier_gap(slot)",
+        "self.recorded.get_chain(slot).is_none_or(|chain| chain.last < slot || chain.last_id.is_none())",
+        PRUNING_TEST,
+        "Totality",
+    ),
 ]
 
 
@@ -144,18 +248,16 @@ def insert_mutation(workspace: Path, mutation: Mutation) -> None:
     source, separator, tests = path.read_text().partition("#[cfg(test)]\nmod tests {")
     if (match_count := source.count(mutation.original)) != 1:
         sys.exit(f"{mutation.file_name} has {match_count} matches of {mutation.original!r}, expected 1")
-    condition = f'*crate::MUTATION == "{mutation.name}"'
+    condition = f'*MUTATION == "{mutation.name}"'
     expression = f"(if {condition} {{ {mutation.replacement} }} else {{ {mutation.original} }})"
-    path.write_text(source.replace(mutation.original, expression) + separator + tests)
+    declaration = "" if MUTATION_DECLARATION in source else MUTATION_DECLARATION
+    path.write_text(source.replace(mutation.original, expression) + declaration + separator + tests)
 
 
 def build_tests(workspace: Path) -> dict[str, str]:
     """Return the executable of each test target."""
     for mutation in MUTATIONS:
         insert_mutation(workspace, mutation)
-    with (workspace / SOURCE_DIRECTORY / "lib.rs").open("a") as file:
-        file.write("static MUTATION: std::sync::LazyLock<String> =")
-        file.write('std::sync::LazyLock::new(|| std::env::var("MUTATION").unwrap_or_default());')
     # The profile setting gives the mutated crates their own artifacts, while the built dependencies are reused.
     command = ["cargo", "test", "--locked", "--no-run", "--workspace", "--message-format", "json-render-diagnostics"]
     command += ["--config", "profile.dev.package.nuhaven-proto.debug=false"]
@@ -168,17 +270,21 @@ def build_tests(workspace: Path) -> dict[str, str]:
     return {artifact["target"]["name"]: artifact["executable"] for artifact in artifacts if artifact.get("executable")}
 
 
-def run_test(executables: dict[str, str], test: str, mutation_name: str) -> str:
-    """Return "ok", "FAILED", or "missing" if the test does not exist."""
-    target, path = test.split("::", 1)
+def run_test(executables: dict[str, str], mutation: Mutation, mutation_name: str) -> str:
+    """Return "ok", "FAILED", "missing" if the test does not exist, or another cause of its failure."""
+    target, path = mutation.test.split("::", 1)
     command, environment = [executables[target], "--exact", path], {**os.environ, "MUTATION": mutation_name}
     output = subprocess.run(command, env=environment, capture_output=True, text=True, check=False).stdout
     match = re.search(rf"^test {path} \.\.\. (\w+)$", output, re.MULTILINE)
+    if match and match[1] == "FAILED" and mutation.promise:
+        violations = re.search(r"^violated: .*$", output, re.MULTILINE)
+        if not violations or not re.search(rf"\b{mutation.promise}:", violations[0]):
+            return violations[0] if violations else "failed without a violation"
     return match[1] if match else "missing"
 
 
 def check_mutation(executables: dict[str, str], mutation: Mutation) -> bool:
-    results = [run_test(executables, mutation.test, name) for name in ("", mutation.name)]
+    results = [run_test(executables, mutation, name) for name in ("", mutation.name)]
     is_caught = results == ["ok", "FAILED"]
     outcome = "caught by" if is_caught else f"NOT CAUGHT, the results without and with it are {results} in"
     print(f"{mutation.name}: {outcome} {mutation.test}", flush=True)

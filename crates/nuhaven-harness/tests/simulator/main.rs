@@ -8,6 +8,7 @@ mod faults;
 mod following;
 mod forgotten_echoes;
 mod model;
+mod oracle;
 mod repair;
 mod replayed_history;
 mod rosters;

@@ -1,0 +1,54 @@
+//! Runs that only the oracle judges. check_mutations.py breaks the product in one way per promise, and expects one of
+//! them to fail with that promise.
+
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
+use nuhaven_harness::simulator::{Action, Options, Simulation};
+
+use crate::support::{HONEST, Script, SimulationExt};
+
+fn start_script(script: Script) -> Simulation {
+    let options = Options { monitor: false, subscriber_count: 2, ..script.options.clone() };
+    Script { options, ..script }.start()
+}
+
+/// Returns the number of gaps.
+fn assert_promises_without_limits(simulation: Simulation) -> u64 {
+    let report = simulation.finish();
+    assert!(
+        report.violations.is_empty(),
+        "violated: {:?}\n{:#?}",
+        report.violations.counts,
+        report.violations.examples
+    );
+    assert_eq!(report.exceeded_limits, [0; 0]);
+    report.history_counters.get("gaps")
+}
+
+#[test]
+fn roster_change_restart_and_disk_loss_under_load_keep_every_promise() {
+    let mut simulation = start_script(Script::new().with_load(0..8000, 0..4));
+    simulation.apply_at(1000, Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    simulation.apply_action(&Action::SpreadRoster);
+    simulation.apply_operation_at(3000, Kill, [0, 1]);
+    simulation.apply_operation_at(3500, Restart, [0, 1]);
+    simulation.apply_operation_at(5000, Partition, [1]);
+    for operation in [Wipe, Heal, Restart] {
+        simulation.apply_operation_at(6000, operation, [1]);
+    }
+    assert_eq!(assert_promises_without_limits(simulation), 0);
+}
+
+#[test]
+fn node_that_returns_after_pruning_has_gaps_only_if_no_member_retains_the_history() {
+    const RETURNING: usize = HONEST.end - 1;
+    for holders in [&[RETURNING][..], &[RETURNING, RETURNING - 1]] {
+        let mut script = Script::new().with_load(0..12_000, 0..4).with_retention(3000);
+        script.options.max_age_by_node =
+            holders.iter().map(|&node| (node, std::time::Duration::from_hours(1))).collect();
+        let mut simulation = start_script(script);
+        simulation.apply_operation_at(1000, Kill, [RETURNING]);
+        simulation.apply_operation_at(10_000, Restart, [RETURNING]);
+        simulation.run_until_ms(30_000);
+        assert_eq!(assert_promises_without_limits(simulation) > 0, holders.len() == 1);
+    }
+}
