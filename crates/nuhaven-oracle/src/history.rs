@@ -299,7 +299,7 @@ impl Log {
         self.gaps.push(Gap { at, position: self.deliveries.len(), sender, first_seq, last_seq });
     }
 
-    /// Returns, for each message of `catalog`, when this log delivered it or reported a gap that may contain it.
+    /// Returns, for each message of `catalog`, when this log first delivered it or reported a gap that may contain it.
     pub fn list_receipt_times(&self, catalog: &Catalog) -> Vec<Duration> {
         let mut gaps_by_sender = HashMap::<_, Vec<_>>::new();
         self.gaps.iter().for_each(|gap| gaps_by_sender.entry(gap.sender).or_default().push(gap));
@@ -307,7 +307,10 @@ impl Log {
             Some(gaps_by_sender.get(&message.sender)?.iter().find(|gap| gap.may_contain(message))?.at)
         };
         let mut times = Vec::from_iter(catalog.messages.iter().map(|item| find_gap_time(item).unwrap_or(crate::NEVER)));
-        self.deliveries.iter().rev().for_each(|delivery| times[delivery.message as usize] = delivery.received_at());
+        for delivery in &self.deliveries {
+            let time = &mut times[delivery.message as usize];
+            *time = delivery.received_at().min(*time);
+        }
         times
     }
 }
