@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::reachability::State;
-use crate::{Event, GAP_DEADLINE, NEVER, Reachability, Roster, Schedule, TOTALITY_LIMIT};
+use crate::{Event, GAP_DEADLINE, Message, NEVER, Reachability, Roster, Schedule, Seq, TOTALITY_LIMIT};
 
 /// A sender whose updates no quorum reports abandons them after this time.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -19,8 +19,9 @@ pub struct Limits {
     pub senders: Vec<SenderLimits>,
     /// Limit 2: the periods in which a delivered update may be left with too few holders to spread.
     pub stranding_periods: Vec<Period>,
-    /// Whether the echo majorities of two roster versions need not overlap, or an upgrade has the same effect.
-    pub has_steep_step: bool,
+    /// For each roster version, from 1, the first one since which the echo majorities of all versions overlap.
+    first_overlapping_versions: Vec<usize>,
+    has_upgrade: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,7 +32,7 @@ pub struct SenderLimits {
     pub is_untrusted: bool,
     /// Limit 3, together with a steep step, a new key or pruning.
     pub may_reuse_origin_seq: bool,
-    /// Limit 4: one gap may cover carriers of two chains.
+    /// Limit 4: a gap may cover a carrier of this sender, which has a later chain.
     pub may_be_late_after_gap: bool,
     /// It lacks an honest quorum for [`STALL_TIMEOUT`], while Byzantine members may claim to vote.
     pub may_stall: bool,
@@ -57,16 +58,19 @@ pub struct Period {
 impl Limits {
     pub fn new(schedule: &Schedule, reachability: &Reachability) -> Self {
         let rosters = schedule.list_rosters();
-        let has_steep_step = iter_pairs(&rosters)
-            .any(|(old, new)| old != new && !have_overlapping_majorities(old, new))
-            || schedule.events.iter().any(|(_, event)| *event == Event::Upgrade);
+        let mut first_overlapping_versions = Vec::new();
+        for (index, new) in rosters.iter().enumerate() {
+            let steep_index = rosters[..index].iter().rposition(|old| !have_overlapping_majorities(old, new));
+            let previous = first_overlapping_versions.last().copied().unwrap_or(1);
+            first_overlapping_versions.push(previous.max(steep_index.map_or(1, |index| index + 2)));
+        }
+        let has_upgrade = schedule.events.iter().any(|(_, event)| *event == Event::Upgrade);
+        let has_steep_step = has_upgrade || first_overlapping_versions.last() != Some(&1);
         let mut senders = vec![SenderLimits::default(); schedule.node_count()];
-        let mut start_counts = vec![0; senders.len()];
         for (_, event) in &schedule.events {
             match event {
                 Event::LoseDisk(node) | Event::DamageDisk(node) => senders[*node].loses_data = true,
                 Event::StealKey(node) => senders[*node].is_untrusted = true,
-                Event::Resume(nodes) => nodes.iter().for_each(|node| start_counts[*node] += 1),
                 _ => {}
             }
         }
@@ -78,10 +82,8 @@ impl Limits {
             sender.is_untrusted |= !schedule.is_honest(node);
             sender.may_reuse_origin_seq =
                 sender.is_untrusted && (has_steep_step || schedule.is_pruning || sender.loses_key);
-            // Each start and roster version opens a chain, and only a step or a disk loss makes a sender carry.
-            let chain_count = rosters.len() + start_counts[node];
-            sender.may_be_late_after_gap =
-                schedule.is_pruning && chain_count > 2 && (rosters.len() > 1 || sender.loses_data);
+            // Only a step or a disk loss makes a sender carry.
+            sender.may_be_late_after_gap = schedule.is_pruning && (rosters.len() > 1 || sender.loses_data);
         }
 
         let mut stranding_periods = Vec::new();
@@ -118,7 +120,7 @@ impl Limits {
                 stranding_periods.push(period);
             }
         }
-        Self { senders, stranding_periods, has_steep_step }
+        Self { senders, stranding_periods, first_overlapping_versions, has_upgrade }
     }
 
     /// Returns the numbers of the limits that the schedule exceeds for an honest sender.
@@ -138,9 +140,16 @@ impl Limits {
         self.stranding_periods.iter().any(|period| !period.lost_senders.is_empty())
     }
 
-    /// Whether a sender may have renumbered its carriers by `end` because no quorum reported its updates.
-    pub(crate) fn may_stall_until(&self, end: Duration) -> bool {
-        self.has_stranding_before(end.saturating_sub(STALL_TIMEOUT))
+    /// Whether a carrier in the slot `seq` may renumber `message`, in a run that lasts until `end`.
+    pub(crate) fn may_renumber(&self, message: &Message, seq: Seq, end: Duration) -> bool {
+        let first_version =
+            seq.roster_version().checked_sub(1).and_then(|index| self.first_overlapping_versions.get(index));
+        // A sender also renumbers what a gap over its own carriers may contain, and everything after a stall.
+        let has_cause = |sender: &SenderLimits| sender.is_untrusted || sender.may_be_late_after_gap || sender.may_stall;
+        first_version.is_some_and(|version| message.origin_seq.roster_version() < *version)
+            || self.has_upgrade
+            || self.senders.get(message.sender).is_none_or(has_cause)
+            || self.has_stranding_before(end.saturating_sub(STALL_TIMEOUT))
     }
 
     /// Whether the delivered updates of `sender` must form one chain in a run that lasts until `end`.

@@ -213,6 +213,9 @@ fn seq_names_one_id() {
     // After a steep step, only an untrusted key can reuse an `origin_seq`, and only under another `seq`.
     fixture.revoke_members(60_000, &[6, 7, 8]);
     fixture.assert_mutation(&[], |run| *run.get_record(READER, SECOND).1 = renumbered.clone());
+    fixture.assert_mutation(&[Consistency], |run| {
+        run.get_record(READER, SECOND).1.renumbered_seq = Some(Seq::new(1, 6, 0))
+    });
     fixture.assert_mutation(&[], |run| run.deliver_everywhere(&second, renumbered.clone()));
     fixture.assert_mutation(&[Consistency], |run| run.deliver_everywhere(&second, Marks::default()));
 }

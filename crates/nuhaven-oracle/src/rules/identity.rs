@@ -53,11 +53,9 @@ fn check_seqs(context: &Context, violations: &mut Violations) {
     renumbered.sort_unstable();
     renumbered.dedup();
 
-    let may_renumber = context.limits.has_steep_step || context.limits.may_stall_until(context.history.end);
     for &(seq, index) in &renumbered {
         let message = &context.messages[index];
-        let limits = context.get_sender_limits(message.sender);
-        if !may_renumber && !limits.may_stall && !limits.is_untrusted {
+        if !context.limits.may_renumber(message, seq, context.history.end) {
             violations
                 .add(Promise::Consistency, format_args!("{message} was renumbered to {seq:?} without a steep step"));
         }
