@@ -146,10 +146,7 @@ impl Engine {
     /// Handles a verified message with this node as its sender.
     pub(super) fn handle_own_message(&mut self, header: &Header) {
         if self.is_own_key_slot(header.reference()) {
-            let seq = header.slot().seq;
-            // No fence has preceded a message of format 1.
-            let version = (header.is_carrier() || !header.is_format_1()).then_some(seq.roster_version());
-            self.run_publisher(|publisher, context| publisher.handle_term(context, seq.term(), version));
+            self.run_publisher(|publisher, context| publisher.handle_message_proof(context, header));
         }
     }
 
@@ -187,19 +184,19 @@ impl Engine {
     fn count_promises(&mut self) {
         let claims = self.proposer.list_claims().into_iter();
         let resolutions = BTreeMap::from_iter(claims.map(|claim| (claim, self.resolve_claim(claim))));
-        let count = self.proposer.count_replies(self.rosters.current_version(), &resolutions);
+        let count = self.proposer.count_replies(self.member_id, self.rosters.current_version(), &resolutions);
         let pull_interval = PULL_INTERVAL + 2 * self.liveness.median_round_trip_time();
         if !count.missing.is_empty() && self.timers.fence_pull.try_fire(self.now.monotonic, pull_interval) {
-            for (missing, members) in count.missing {
+            for (&missing, members) in &count.missing {
                 for member in Vec::from_iter(members.sample(&mut self.rng, PULL_SOURCE_COUNT).copied()) {
                     self.pull_with_ancestors(member, missing);
                 }
             }
         }
+        let has_stragglers =
+            self.proposer.iter_unanswered().any(|member| self.liveness.has_answered(self.now.monotonic, member));
         if self.has_own_deliveries()
-            && self.run_publisher(|publisher, context| {
-                publisher.poll_prepare(context, count.has_replies, count.has_quorum)
-            })
+            && self.run_publisher(|publisher, context| publisher.poll_prepare(context, &count, has_stragglers))
         {
             let tip = self.run_publisher(|publisher, context| publisher.choose_tip(context, count.highest));
             if let Some(fetched) = self.read_fetched_originals(tip) {

@@ -14,7 +14,7 @@ mod proposer;
 mod tests;
 
 pub use acceptor::Acceptor;
-pub use proposer::{Claim, FenceStep, Proposer, Resolution};
+pub use proposer::{Claim, FenceStep, PrepareCount, Proposer, Resolution};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{NodeKey, verify_signature};

@@ -168,6 +168,10 @@ impl Proposer {
         }
     }
 
+    pub fn iter_unanswered(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.unanswered.keys().copied()
+    }
+
     pub fn has_accept_quorum(&self) -> bool {
         self.request.is_some_and(|(signed, _)| signed.request.tip.is_some()) && self.replies.len() >= self.quorum
     }
@@ -178,7 +182,13 @@ impl Proposer {
     }
 
     /// A reply counts once this node has the voter's roster version, and holds all that the reply claims.
-    pub fn count_replies(&self, roster_version: u16, resolutions: &BTreeMap<Claim, Resolution>) -> PrepareCount {
+    /// Its own reply always counts: a message that it has echoed and lacks was lost with a part of its disk.
+    pub fn count_replies(
+        &self,
+        own_id: MemberId,
+        roster_version: u16,
+        resolutions: &BTreeMap<Claim, Resolution>,
+    ) -> PrepareCount {
         let (mut count, mut reply_count, mut held_count) = (PrepareCount::default(), 0, 0);
         for (&member, reply) in self.replies.iter().filter(|(_, reply)| reply.roster_version <= roster_version) {
             let mut is_held = true;
@@ -191,7 +201,7 @@ impl Proposer {
                     }
                 }
             }
-            (reply_count, held_count) = (reply_count + 1, held_count + usize::from(is_held));
+            (reply_count, held_count) = (reply_count + 1, held_count + usize::from(is_held || member == own_id));
         }
         PrepareCount { has_replies: reply_count >= self.quorum, has_quorum: held_count >= self.quorum, ..count }
     }

@@ -81,10 +81,10 @@ fn reply_counts_only_with_its_roster_version_and_its_messages() {
         (Claim::Slot(unserved), Resolution::Missing(Some(unserved))),
     ]);
     assert!(proposer.list_claims().iter().eq(resolutions.keys()));
-    let count = proposer.count_replies(1, &resolutions);
+    let count = proposer.count_replies(SENDER, 1, &resolutions);
     assert_eq!((count.has_replies, count.has_quorum, count.highest), (true, false, highest));
     assert_eq!(count.missing, BTreeMap::from([(unserved, vec![MemberId(6)])]));
-    assert!(proposer.count_replies(2, &resolutions).has_quorum);
+    assert!(proposer.count_replies(SENDER, 2, &resolutions).has_quorum);
 }
 
 #[test]

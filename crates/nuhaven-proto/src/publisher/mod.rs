@@ -99,6 +99,8 @@ pub struct Publisher {
     carriers: BTreeMap<Seq, (MessageId, MessageRef)>,
     /// The highest term in which this node's key is known to have signed.
     known_term: u32,
+    /// The last slot that this process has signed.
+    last_signed_seq: Option<Seq>,
     /// The last term of an earlier process with this data directory, and the terms of this process.
     restored_term: u32,
     own_terms: Vec<u32>,
@@ -149,6 +151,7 @@ impl Publisher {
             flight: Flight::default(),
             carriers: BTreeMap::new(),
             known_term: 0,
+            last_signed_seq: None,
             restored_term: 0,
             own_terms: Vec::new(),
             is_fence_requested: false,
@@ -178,7 +181,18 @@ impl Publisher {
         self.outbox = Outbox::load(log, recovered, context.recorded);
         match EntryKind::Sender.decode_entries::<SenderState>(recovered).next() {
             Some((_, state)) if state.signing_key == signing_key => self.state = state,
-            Some((_, state)) => self.state = SenderState { signing_key, prepare: None, proposal: None, ..state },
+            Some((_, state)) => {
+                // The old key may be stolen, so the new one carries nothing that only a fence has found.
+                let is_fetched = |&(number, _): &(Number, &Header)| {
+                    let update = self.outbox.get(number);
+                    !update.is_from_client && !update.is_saved
+                };
+                let first_fetched = self.outbox.iter_signed(None).find(is_fetched).map(|(_, header)| header.slot());
+                self.drop_signed(log, FailureCause::Overtaken, |header| {
+                    first_fetched.is_some_and(|first| header.slot() >= first)
+                });
+                self.state = SenderState { signing_key, prepare: None, proposal: None, ..state };
+            }
             None => {
                 legacy::import_updates(log, &mut self.outbox, self.member_id, context.frontier, recovered);
                 let known_through = context.recorded.get_chains(self.member_id).last().map(|chain| chain.last.seq);
@@ -312,6 +326,7 @@ impl Publisher {
     pub fn handle_delivery(&mut self, context: &mut Context<'_>, header: &Header) {
         let (now, origin) = (context.now.monotonic, header.origin());
         (self.delivered_at, self.delivered_at_voting) = (now, self.voting_time);
+        self.drop_displaced(context, origin);
         match self.outbox.find_by_id(origin.id) {
             Some(number) => self.save_update(context, number),
             None if Some(origin.slot.seq) <= self.state.base.update.map(|update| update.slot.seq)
@@ -332,30 +347,38 @@ impl Publisher {
 
     /// Records a gap over own slots or updates. It must precede that record in the log.
     pub fn handle_gap(&mut self, context: &mut Context<'_>, Gap { last, last_id, .. }: Gap) {
-        let known = match self.carriers.get(&last.seq) {
-            Some(&(id, origin)) => Some((id, origin.slot)),
-            None => self.outbox.find_by_seq(last.seq).map(|(_, header)| (header.id(), last)),
-        };
-        let last_update = match known {
-            // The holder of a stolen key has used the slot. The next fence fails what does not descend from it.
-            Some((id, _)) if last_id.is_some_and(|last_id| last_id != id) => None,
-            Some((_, origin_slot)) => Some(origin_slot),
-            None => {
-                if Some(last.seq) > self.state.known_through {
-                    let last_seq = self.state.open_gap.map_or(last.seq, |(seq, _)| seq.max(last.seq));
-                    self.state.open_gap = Some((last_seq, context.now.unix_micros));
-                    self.write_state(context.log);
+        last_id.into_iter().for_each(|id| self.drop_displaced(context, MessageRef { slot: last, id }));
+        let carrier = self.carriers.get(&last.seq).filter(|&&(id, _)| last_id.is_none_or(|last_id| last_id == id));
+        let last_update =
+            match carrier.map(|(_, origin)| origin.slot).or(self.outbox.find_by_seq(last.seq).map(|_| last)) {
+                Some(origin_slot) => Some(origin_slot),
+                None => {
+                    if Some(last.seq) > self.state.known_through {
+                        let last_seq = self.state.open_gap.map_or(last.seq, |(seq, _)| seq.max(last.seq));
+                        self.state.open_gap = Some((last_seq, context.now.unix_micros));
+                        self.write_state(context.log);
+                    }
+                    // Another data directory has continued this chain.
+                    let mut in_chain = self.outbox.iter_signed(None).map(|(_, header)| header.slot());
+                    in_chain.rfind(|slot| (last.chain()..=last).contains(slot))
                 }
-                // Another data directory has continued this chain.
-                let mut in_chain = self.outbox.iter_signed(None).map(|(_, header)| header.slot());
-                in_chain.rfind(|slot| (last.chain()..=last).contains(slot))
-            }
-        };
+            };
         let skipped = self.outbox.iter_signed(None).take_while(|(_, header)| Some(header.slot()) <= last_update);
         for number in Vec::from_iter(skipped.map(|(number, _)| number)) {
             self.save_update(context, number);
         }
         self.flight.record_delivery(context.now.monotonic, context.limits, last.seq, false);
+    }
+
+    /// Fails the pending update whose `origin_seq` goes to `other`, and its successors. Only a stolen key causes that.
+    fn drop_displaced(&mut self, context: &mut Context<'_>, other: MessageRef) {
+        let own = self.outbox.find_by_seq(other.slot.seq);
+        if own.is_some_and(|(number, header)| header.id() != other.id && !self.outbox.get(number).is_saved) {
+            self.drop_signed(context.log, FailureCause::Overtaken, |header| header.slot() >= other.slot);
+            if matches!(self.phase, Phase::Draining { .. } | Phase::Accepting | Phase::Signing(_)) {
+                self.start_fence(context);
+            }
+        }
     }
 
     fn save_update(&mut self, context: &mut Context<'_>, number: Number) {

@@ -15,8 +15,8 @@ use super::api::PublishError;
 use super::signing::{Continuation, Hold};
 use super::state::choose_term;
 use super::{Context, Publisher, STALL_TIMEOUT};
-use crate::fence::{FenceRequest, FenceStep, Proposal};
-use crate::message::Message;
+use crate::fence::{FenceRequest, FenceStep, PrepareCount, Proposal};
+use crate::message::{Header, Message};
 use crate::stability::Subject;
 use crate::types::{MessageId, MessageRef, Seq, Slot};
 
@@ -57,6 +57,8 @@ pub struct Stall {
     pub since: Duration,
     highest_stable: Option<Seq>,
     pub has_fenced: bool,
+    /// A dependency of the first unstable update that an honest member lacks.
+    pub lost_id: Option<MessageId>,
 }
 
 impl Publisher {
@@ -195,9 +197,21 @@ impl Publisher {
         self.handle_term(context, request.term, request.tip.map(|_| request.roster_version));
     }
 
+    /// Handles a verified message with a signature of this node's key.
+    pub fn handle_message_proof(&mut self, context: &mut Context<'_>, header: &Header) {
+        let seq = header.slot().seq;
+        // Signing a slot that the holder of a stolen key has used would be equivocation.
+        if matches!(self.phase, Phase::Signing(open) if open.term == seq.term()) && Some(seq) > self.last_signed_seq {
+            return self.start_fence(context);
+        }
+        // No fence has preceded a message of format 1.
+        let version = (header.is_carrier() || !header.is_format_1()).then_some(seq.roster_version());
+        self.handle_term(context, seq.term(), version);
+    }
+
     /// Handles proof that this node's key has signed in `term`. `proposal_version` is the roster version of the proof, if
     /// that must have followed a complete `Prepare`.
-    pub fn handle_term(&mut self, context: &mut Context<'_>, term: u32, proposal_version: Option<u16>) {
+    fn handle_term(&mut self, context: &mut Context<'_>, term: u32, proposal_version: Option<u16>) {
         self.known_term = self.known_term.max(term);
         let Some(own) = self.state.prepare.map(|prepare| prepare.request) else { return };
         match self.phase {
@@ -218,8 +232,13 @@ impl Publisher {
     }
 
     /// Returns whether the `Prepare` can end. Replies whose proposals nobody serves count after [`ABANDON_TIMEOUT`].
-    pub fn poll_prepare(&mut self, context: &Context<'_>, has_replies: bool, has_quorum: bool) -> bool {
-        let (now, is_settled) = (context.now.monotonic, self.is_settled(context));
+    ///
+    /// Precondition 1 needs only the quorum. An empty data directory also gives the other responsive members a moment,
+    /// because beyond that precondition one of them may be the only witness.
+    pub fn poll_prepare(&mut self, context: &Context<'_>, count: &PrepareCount, has_stragglers: bool) -> bool {
+        let &PrepareCount { has_replies, has_quorum, .. } = count;
+        let may_lack_witness = self.state.proposal.is_none() && (has_stragglers || !count.missing.is_empty());
+        let (now, is_settled) = (context.now.monotonic, self.is_settled(context) && !may_lack_witness);
         let Phase::Preparing { quorum_at, replies_at, .. } = &mut self.phase else { return false };
         let is_overdue =
             has_replies && self.voting_time >= *replies_at.get_or_insert(self.voting_time) + ABANDON_TIMEOUT;
@@ -265,13 +284,16 @@ impl Publisher {
         let stable_seq = self.state.base.update.filter(|_| self.is_base_confirmed).map(|update| update.slot.seq);
         if stable_seq > self.stall.highest_stable || (self.is_base_confirmed && !self.outbox.has_signed()) {
             let highest_stable = stable_seq.max(self.stall.highest_stable);
-            self.stall = Stall { since: self.voting_time, highest_stable, has_fenced: false };
+            self.stall = Stall { since: self.voting_time, highest_stable, ..Stall::default() };
         }
         let duration = self.voting_time - self.stall.since;
         if duration < STALL_TIMEOUT || self.is_preparing() {
             return;
         }
-        let lost_id = self.find_lost_dependency(context).filter(|_| duration >= ABANDON_TIMEOUT);
+        self.stall.lost_id = self.find_lost_dependency(context);
+        // Saved updates may still spread, so they are given up only for the sake of others.
+        let lost_id =
+            self.stall.lost_id.filter(|_| duration >= ABANDON_TIMEOUT && self.outbox.get_unsaved_size().0 > 0);
         if !self.stall.has_fenced || lost_id.is_some() {
             tracing::warn!(?duration, "no update of this node has become stable although a quorum votes");
             context.stability.clear();

@@ -60,10 +60,12 @@ impl Publisher {
         (is_open && self.check_signing_key(context.rosters, context.evidence).is_ok()).then_some(continuation)
     }
 
-    /// Returns whether the next slot is an original.
+    /// Returns whether the next slot is an original. Behind a lost message, an update stays unsigned, so that it need not fail.
     pub(super) fn can_sign(&self, context: &Context<'_>) -> bool {
-        self.get_continuation(context)
-            .is_some_and(|open| self.outbox.iter_signed(open.last_origin_seq).next().is_none())
+        self.stall.lost_id.is_none()
+            && self
+                .get_continuation(context)
+                .is_some_and(|open| self.outbox.iter_signed(open.last_origin_seq).next().is_none())
     }
 
     /// Signs or fails the queued updates in order, up to the first that must wait.
@@ -158,6 +160,7 @@ impl Publisher {
 
     fn record_slot(&mut self, continuation: Continuation, header: &Header) {
         let (last_slot, last_origin_seq) = (Some(header.reference()), Some(header.origin_slot().seq));
+        self.last_signed_seq = Some(header.slot().seq);
         self.phase = Phase::Signing(Continuation { last_slot, last_origin_seq, ..continuation });
     }
 
@@ -230,6 +233,8 @@ impl Publisher {
         let origin_slot = original.header().slot();
         let is_renumbered = original.header().is_format_1()
             || self.state.renumbered_version == continuation.roster_version
+            // Members that have pruned it cannot compare its id.
+            || context.recorded.is_below_carrier_gap(origin_slot)
             || context.rosters.get_signing_key(origin_slot).is_none_or(|key| context.evidence.contains_key(&key))
             || !(context.can_keep_seq)(origin_slot.seq.roster_version());
         let (seq, prev) = (continuation.get_next_seq(true), continuation.last_slot.or(self.state.base.slot));
