@@ -196,6 +196,8 @@ impl Proposer {
                 match resolutions[&claim] {
                     Resolution::Held(proposal) => count.highest = count.highest.max(proposal),
                     Resolution::Missing(message) => {
+                        // A reply needs all its claims, so one pull at a time bounds what a liar causes.
+                        let message = message.filter(|_| is_held);
                         is_held = false;
                         message.into_iter().for_each(|message| count.missing.entry(message).or_default().push(member));
                     }

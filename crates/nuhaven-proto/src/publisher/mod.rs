@@ -104,6 +104,8 @@ pub struct Publisher {
     /// The last term of an earlier process with this data directory, and the terms of this process.
     restored_term: u32,
     own_terms: Vec<u32>,
+    /// Whether a voter has shown a later term than `restored_term` that this process has not used.
+    has_other_directory: bool,
     is_fence_requested: bool,
     /// The result of the last `Prepare` of this process.
     tip: Option<Option<MessageRef>>,
@@ -154,6 +156,7 @@ impl Publisher {
             last_signed_seq: None,
             restored_term: 0,
             own_terms: Vec::new(),
+            has_other_directory: false,
             is_fence_requested: false,
             tip: None,
             is_history_known: false,

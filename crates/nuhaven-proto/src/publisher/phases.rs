@@ -192,6 +192,7 @@ impl Publisher {
             return;
         }
         if request.term > self.restored_term && !self.own_terms.contains(&request.term) {
+            self.has_other_directory = true;
             self.mark_overtaken_queue(context.log, request.timestamp_micros);
         }
         self.handle_term(context, request.term, request.tip.map(|_| request.roster_version));
@@ -233,11 +234,11 @@ impl Publisher {
 
     /// Returns whether the `Prepare` can end. Replies whose proposals nobody serves count after [`ABANDON_TIMEOUT`].
     ///
-    /// Precondition 1 needs only the quorum. An empty data directory also gives the other responsive members a moment,
+    /// Precondition 1 needs only the quorum. After a disk loss or a restore, the other responsive members get a moment too,
     /// because beyond that precondition one of them may be the only witness.
     pub fn poll_prepare(&mut self, context: &Context<'_>, count: &PrepareCount, has_stragglers: bool) -> bool {
         let &PrepareCount { has_replies, has_quorum, .. } = count;
-        let may_lack_witness = self.state.proposal.is_none() && (has_stragglers || !count.missing.is_empty());
+        let may_lack_witness = self.has_other_directory && (has_stragglers || !count.missing.is_empty());
         let (now, is_settled) = (context.now.monotonic, self.is_settled(context) && !may_lack_witness);
         let Phase::Preparing { quorum_at, replies_at, .. } = &mut self.phase else { return false };
         let is_overdue =
