@@ -1,6 +1,6 @@
 //! Answers questions about the log without blocking. What is not in memory goes to the log's background reader.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::{Poll, ready};
 
 use crate::durability::Log;
@@ -11,6 +11,8 @@ use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 
 /// Bounds the unfinished lookups that one sender's messages cause.
 pub const MAX_LOOKUPS_PER_SENDER: usize = 64;
+/// A catch-up fetches a copy soon after its original.
+const MAX_LATER_USES: usize = 1024;
 
 /// The log as the broadcast rules see it. After [`Poll::Pending`], the asking sender's chains are evaluated again.
 pub trait History {
@@ -48,6 +50,8 @@ pub struct Lookups {
     /// The lookups in which a read has failed since the last [`Self::take_awaiting_retry`].
     unreadable: BTreeSet<Lookup>,
     awaiting_retry: BTreeSet<MemberId>,
+    /// The last updates of message format 1 that have used a key again after its expiry.
+    later_uses: VecDeque<Header>,
 }
 
 impl Lookups {
@@ -151,6 +155,24 @@ impl History for LogHistory<'_> {
                 && (first.payload_hash(), first.content_type(), first.links().len())
                     == (header.payload_hash(), header.content_type(), header.links().len())
         };
-        self.poll_header(first).map(|first| Some(first.filter(is_first_copy)?.origin().id))
+        if let Some(first) = ready!(self.poll_header(first)).filter(is_first_copy) {
+            return Poll::Ready(Some(first.origin().id));
+        }
+        // The index has only the first use of a key.
+        let later_uses = self
+            .lookups
+            .later_uses
+            .iter()
+            .filter(|other| other.key_hash() == key_hash && other.slot().sender == sender);
+        for other in Vec::from_iter(later_uses.filter(|other| is_first_copy(other)).map(Header::origin)) {
+            if ready!(self.poll_recorded_id(sender, other)) == Some(other.id) {
+                return Poll::Ready(Some(other.id));
+            }
+        }
+        if !self.lookups.later_uses.contains(header) {
+            self.lookups.later_uses.truncate(MAX_LATER_USES - 1);
+            self.lookups.later_uses.push_front(header.to_detached());
+        }
+        Poll::Ready(None)
     }
 }

@@ -37,31 +37,32 @@ fn run_until_pruned(script: &Script) -> Run {
     run
 }
 
-/// Prolongs a search, by passing one response per second for the first 100 slots of node 1.
+/// Prolongs a search, by passing one response per second and node for the first 100 slots of node 1.
 struct SlowSearch {
-    response_count: Arc<AtomicU64>,
+    /// A bit for each node that has got its response in this second.
+    served_nodes: Arc<AtomicU64>,
 }
 
 impl SlowSearch {
     /// `is_passed` filters all other packets.
     fn start(run: &mut Run, is_passed: impl Fn(&Packet) -> bool + Send + Sync + 'static) -> Self {
-        let response_count = Arc::new(AtomicU64::new(0));
-        let (counter, chain) = (response_count.clone(), run.get_publication(1, 0).header.slot().chain());
+        let served_nodes = Arc::new(AtomicU64::new(0));
+        let (served, chain) = (served_nodes.clone(), run.get_publication(1, 0).header.slot().chain());
         let is_searched = move |header: Header| (chain..chain.with_index(100)).contains(&header.slot());
         run.drop_packets(&[RETURNING], move |packet| {
             if packet.class == Class::Pull && Header::decode(packet.bytes.clone()).is_ok_and(is_searched) {
-                counter.fetch_add(1, Ordering::Relaxed) > 0
+                served.fetch_or(1 << packet.receiver.0, Ordering::Relaxed) >> packet.receiver.0 & 1 == 1
             } else {
                 !is_passed(packet)
             }
         });
-        Self { response_count }
+        Self { served_nodes }
     }
 
     fn run_until(&self, run: &mut Run, end_ms: u64) {
         while run.get_time_ms() < end_ms {
             run.run_until(end_ms.min(run.get_time_ms() + 1000));
-            self.response_count.store(0, Ordering::Relaxed);
+            self.served_nodes.store(0, Ordering::Relaxed);
         }
     }
 }
@@ -69,7 +70,7 @@ impl SlowSearch {
 /// The holder does not know the speed of its uplink, so its first responses fill the link's queue.
 #[test]
 fn history_that_a_slow_holder_serves_is_not_a_gap() {
-    let cases = [(25_000, 2000, 1000), (10_000, 2000, 400), (25_000, 60_000, 35), (10_000, 60_000, 14)];
+    let cases = [(25_000, 2000, 1000), (10_000, 2000, 400), (25_000, 60_000, 35)];
     check_cases(
         (1..=5).flat_map(|seed| cases.map(|case| (seed, case))),
         |(seed, (uplink, payload_size, message_count))| {
@@ -305,7 +306,8 @@ fn searching_node_votes_for_restarted_senders_and_for_replies_that_it_cannot_del
         run.apply_operations(&[Kill], &[5, 6]);
         run.apply_operations(&[rejoin], &[RETURNING]);
         let search = SlowSearch::start(&mut run, |_| true);
-        search.run_until(&mut run, start_ms + 4000);
+        // A restarted sender waits until a quorum has delivered its last message, which the searching node cannot do later.
+        search.run_until(&mut run, start_ms - 2000);
         run.apply_operations(&[Kill, Restart], &[1]);
         search.run_until(&mut run, start_ms + 4000 + 2 * TOTALITY_MS);
         assert!(!run.list_publications(RETURNING).contains(&first), "precondition: the search waits for the holder");

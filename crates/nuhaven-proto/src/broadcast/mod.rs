@@ -41,7 +41,7 @@ mod tests;
 mod voter_ends;
 
 use std::cell::OnceCell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -100,6 +100,8 @@ pub struct Broadcast {
     now: Duration,
     frontier: Frontier,
     recorded: RecordedUpdates,
+    /// The highest timestamp among each sender's records of message format 1, or the maximum if an earlier process knew it.
+    format_1_timestamps: BTreeMap<MemberId, u64>,
     carriers: CarrierIndex,
     promises: MemberTable<Promise>,
     proposals: Proposals,
@@ -137,6 +139,7 @@ impl Broadcast {
             rosters: rosters.clone(),
             first_overlapping_version: OnceCell::new(),
             recorded,
+            format_1_timestamps: BTreeMap::new(),
             carriers: CarrierIndex::default(),
             promises: MemberTable::default(),
             proposals: Proposals::default(),

@@ -4,9 +4,9 @@ use std::task::{Poll, ready};
 
 use super::Broadcast;
 use crate::history::History;
-use crate::message::Header;
+use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
 use crate::storage::Gap;
-use crate::types::{MemberId, MessageId, MessageRef, Slot};
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
 /// What the log shows about one original.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,8 +113,7 @@ impl Broadcast {
         let is_repeat = matches!(state, UpdateState::Recorded | UpdateState::Unretained);
         let duplicate_of =
             if header.is_format_1() && !is_repeat { ready!(history.poll_first_copy(header)) } else { None };
-        let is_below_latest =
-            self.recorded.get_chains(origin.slot.sender).last().is_some_and(|chain| origin.slot < chain.last);
+        let is_late = !is_repeat && duplicate_of.is_none() && self.record_order(header);
         let mut gaps = Vec::new();
         for cited in iter_citations(header).filter(|_| !is_repeat) {
             let first_index = self.recorded.get_end(cited.slot);
@@ -130,10 +129,25 @@ impl Broadcast {
             gaps,
             is_repeat,
             is_second_id: state == UpdateState::Contradicted,
-            is_late: is_below_latest && !is_repeat && duplicate_of.is_none(),
+            is_late,
             duplicate_of,
             unverified_links,
         })
+    }
+
+    /// Returns whether the new record of `header` is below a recorded `origin_seq`. A later chain of message format 1 may only
+    /// repeat earlier updates, so among those chains the record must be older than another one too.
+    fn record_order(&mut self, header: &Header) -> bool {
+        let (origin, timestamp_micros) = (header.origin_slot(), header.timestamp_micros());
+        let latest = self.recorded.get_chains(origin.sender).last().map(|chain| chain.last);
+        let is_below_latest = Some(origin) < latest;
+        if !header.is_format_1() || latest.is_some_and(|latest| latest.seq.incarnation() >= Seq::MIN_TERM) {
+            return is_below_latest;
+        }
+        let newest_micros =
+            self.format_1_timestamps.entry(origin.sender).or_insert(if is_below_latest { u64::MAX } else { 0 });
+        *newest_micros = timestamp_micros.max(*newest_micros);
+        is_below_latest && *newest_micros - timestamp_micros > MAX_COPY_OFFSET_MICROS
     }
 
     /// Returns the id in the delivered `slot`, or `None` if it is pruned.

@@ -8,6 +8,7 @@ use rand::RngExt;
 
 use super::Engine;
 use crate::broadcast::{Broadcast, Certainty, Ends, PrunedHistory};
+use crate::config::GAP_DEADLINE;
 use crate::flow::{Allowances, Share};
 use crate::history::LogHistory;
 use crate::message::Message;
@@ -400,7 +401,11 @@ impl Engine {
         let histories = self.broadcast.list_pruned_histories();
         self.searches.update_searches(now, &histories, list_members, |slot| self.broadcast.frontier().contains(slot));
         self.queue_served_slots(&histories);
-        let is_responding = |member| self.requester.is_receiving(now) && queues.has_partial_response(member);
+        let is_responding = |member| {
+            let is_heard =
+                self.liveness.get_heard_time(member).is_some_and(|heard_at| now < heard_at + GAP_DEADLINE / 2);
+            queues.has_partial_response(member) && (is_heard || self.requester.is_receiving(now))
+        };
         for (holder, slot) in self.searches.poll_trial_pulls(is_responding) {
             pulls.entry(holder).or_default().extend(self.broadcast.find_target(slot));
         }

@@ -1,7 +1,7 @@
 //! Finds the holders of history that most members have pruned, and decides which slots may become a gap.
 //!
 //! Every member is asked which slots of a pruned range it holds. A slot may become a gap once no reachable member has
-//! served it for [`GAP_DEADLINE`]. Each served message extends its holder's deadline. The deadline runs only while this
+//! served it for [`GAP_DEADLINE`]. Each served message extends the deadline, whoever serves it: the holders may share a slow link. The deadline runs only while this
 //! node asks, and can accept the responses.
 
 use std::collections::BTreeMap;
@@ -23,9 +23,9 @@ use crate::wire::{MAX_HELD_RUNS, MAX_SEARCH_RANGES, SlotRange, SlotRanges};
 const REACHABILITY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The extension of the deadline per served message. Its inverse is the minimum rate.
 const EXTENSION_PER_MESSAGE: Duration = Duration::from_secs(2);
-/// While the bytes of a response keep arriving, the deadline runs slower by this factor. The largest message then
-/// needs about 1 kB/s, so that many holders can share a slow link.
-const PARTIAL_RESPONSE_FACTOR: u32 = 12;
+/// While a response is arriving, the deadline runs slower by this factor, so the largest message needs about 1 kB/s. The
+/// duration of a transfer, divided by this, is added to its deadline, because a congested link pauses for seconds.
+const SLOW_TRANSFER_FACTOR: u32 = 12;
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Search requests take at most this share of the uplink.
@@ -128,7 +128,7 @@ struct Peer {
     tried_at: Option<Duration>,
     has_refused: bool,
     served_at: Option<Duration>,
-    /// Any packet of it has arrived within [`REACHABILITY_TIMEOUT`]. Its answer may wait in a full queue.
+    /// Any packet of it has arrived within two deadlines. Its answer may wait in a full queue.
     is_heard: bool,
 }
 
@@ -138,13 +138,9 @@ impl Peer {
     }
 
     /// A member that has served may be unable to read single records, so it gets the deadline for further slots too.
-    fn is_awaited(&self, now: Duration, search: &Search) -> bool {
-        self.unserved_time < GAP_DEADLINE
-            || (self.may_serve_deferred() && self.has_served() && now < search.extended_at + GAP_DEADLINE)
-    }
-
-    fn may_serve_deferred(&self) -> bool {
-        self.deferred_unserved_time < GAP_DEADLINE
+    fn is_awaited(&self, now: Duration, deadline: Duration, search: &Search) -> bool {
+        self.unserved_time < deadline
+            || (self.deferred_unserved_time < deadline && self.has_served() && now < search.extended_at + deadline)
     }
 
     /// Returns whether its answer is no longer awaited.
@@ -174,12 +170,20 @@ pub struct Searches {
     updated_at: Duration,
     /// Omits the time in which this node has made no update, whatever kept it from doing so.
     clock: Duration,
+    /// What the arrivals since the last trial pulls add to the deadline.
+    extension: Duration,
+    /// The `clock` at the last arrival.
+    transfer_time: Duration,
 }
 
 impl Searches {
     /// `nonce` must differ at every start.
     pub fn new(nonce: u32) -> Self {
         Self { last_nonce: nonce, ..Self::default() }
+    }
+
+    fn get_deadline(&self) -> Duration {
+        (GAP_DEADLINE + self.transfer_time / SLOW_TRANSFER_FACTOR).min(GAP_DEADLINE * SLOW_TRANSFER_FACTOR)
     }
 
     fn reset(&mut self) {
@@ -284,8 +288,7 @@ impl Searches {
                     if !self.bucket.try_take(now, rate, (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64) {
                         return packets;
                     }
-                    peer.is_heard =
-                        get_heard_time(member).is_some_and(|heard_at| now < heard_at + REACHABILITY_TIMEOUT);
+                    peer.is_heard = get_heard_time(member).is_some_and(|heard_at| now < heard_at + 2 * GAP_DEADLINE);
                     if peer.unanswered_count == 0 || now >= peer.asked_at + RETRY_INTERVAL {
                         (peer.unanswered_count, peer.asked_at) = (peer.unanswered_count + 1, now);
                     }
@@ -328,7 +331,9 @@ impl Searches {
         let peer = &mut self.peers[member];
         (peer.served_at, peer.unanswered_count, peer.deferred_unserved_time) = (Some(self.clock), 0, Duration::ZERO);
         if intersect_runs(&search.deferred, slot.index()..slot.end()).next().is_none() {
-            peer.unserved_time = peer.unserved_time.min(GAP_DEADLINE).saturating_sub(EXTENSION_PER_MESSAGE);
+            // Only its own message revives a member that has missed the deadline.
+            peer.unserved_time = peer.unserved_time.min(GAP_DEADLINE - TRIAL_INTERVAL);
+            (self.extension, self.transfer_time) = (self.extension + EXTENSION_PER_MESSAGE, self.clock);
             (peer.tried_at, search.progressed_at) = (Some(self.clock), self.clock);
         }
     }
@@ -351,27 +356,36 @@ impl Searches {
 
     /// Returns single pulls for the holders in searches without progress. They bypass the queue of other pulls, so that a
     /// holder's deadline runs only while it is really asked, and false claims take no room in the pull window.
-    /// `is_responding` returns whether part of a member's response has arrived, and more bytes keep arriving.
+    /// `is_responding` returns whether part of a member's response has arrived, and the rest may follow.
     pub fn poll_trial_pulls(&mut self, is_responding: impl Fn(MemberId) -> bool) -> Vec<(MemberId, Slot)> {
-        let (now, mut claims) = (self.clock, BTreeMap::<_, [Vec<_>; 2]>::new());
+        let (now, deadline, mut claims) = (self.clock, self.get_deadline(), BTreeMap::<_, [Vec<_>; 2]>::new());
         for (&first, search) in &self.searches {
             let has_source = search.iter_claimants(&search.missing).any(|member| self.peers[member].has_served());
             let is_stalled = !has_source || now >= search.progressed_at + RETRY_INTERVAL;
+            // Further responses would only share the link with this one.
+            let responding = search
+                .iter_claimants(&search.missing)
+                .find(|&member| self.is_source(member, search) && is_responding(member));
             for (kind, indexes) in [&search.missing, &search.deferred].into_iter().enumerate() {
                 for member in search.iter_claimants(indexes) {
                     let searches = &mut claims.entry(member).or_default()[kind];
-                    searches.extend(is_stalled.then_some((first, &search.holdings[&member], indexes)));
+                    let is_tried = is_stalled && (responding.is_none() || is_responding(member));
+                    searches.extend(is_tried.then_some((first, &search.holdings[&member], indexes)));
                 }
             }
         }
-        for member in self.members.iter().filter(|member| !claims.contains_key(member)) {
+        let extension = std::mem::take(&mut self.extension);
+        for member in &self.members {
             let peer = &mut self.peers[*member];
-            (peer.unserved_time, peer.deferred_unserved_time, peer.tried_at) = Default::default();
+            if !claims.contains_key(member) {
+                (peer.unserved_time, peer.deferred_unserved_time, peer.tried_at) = Default::default();
+            } else if peer.unserved_time < deadline {
+                peer.unserved_time = peer.unserved_time.saturating_sub(extension);
+            }
         }
         let mut due = Vec::from_iter(claims.into_iter().filter(|(member, [missing, deferred])| {
             let peer = &self.peers[*member];
-            peer.is_trial_due(now)
-                && (!missing.is_empty() || (!deferred.is_empty() && peer.unserved_time >= GAP_DEADLINE))
+            peer.is_trial_due(now) && (!missing.is_empty() || (!deferred.is_empty() && peer.unserved_time >= deadline))
         }));
         due.sort_by_key(|(member, _)| self.peers[*member].tried_at);
         // The search, the part and the slot vary, since an honest holder may be unable to read some.
@@ -381,12 +395,12 @@ impl Searches {
             let (peer, is_responding) = (&mut self.peers[member], is_responding(member));
             let tried_at = peer.tried_at.replace(now);
             let elapsed = tried_at.map_or(Duration::ZERO, |tried_at| (now - tried_at).min(2 * TRIAL_INTERVAL));
-            let elapsed = if is_responding { elapsed / PARTIAL_RESPONSE_FACTOR } else { elapsed };
-            if peer.unserved_time >= GAP_DEADLINE && !deferred.is_empty() {
+            let elapsed = if is_responding { elapsed / SLOW_TRANSFER_FACTOR } else { elapsed };
+            if peer.unserved_time >= deadline && !deferred.is_empty() {
                 peer.deferred_unserved_time += elapsed;
             }
             (peer.unserved_time, peer.has_refused) = (peer.unserved_time + elapsed, false);
-            deferred.retain(|_| peer.unserved_time >= GAP_DEADLINE);
+            deferred.retain(|_| peer.unserved_time >= deadline);
             for searches in [missing, deferred].iter().filter(|searches| !searches.is_empty() && !is_responding) {
                 let (first, runs, indexes) = searches[turn % searches.len()];
                 let parts = Vec::from_iter(runs.iter().flat_map(|run| intersect_runs(indexes, run.clone())));
@@ -400,7 +414,7 @@ impl Searches {
     }
 
     fn is_source(&self, member: MemberId, search: &Search) -> bool {
-        self.peers[member].has_served() && self.peers[member].is_awaited(self.clock, search)
+        self.peers[member].has_served() && self.peers[member].is_awaited(self.clock, self.get_deadline(), search)
     }
 
     /// Lists the first missing slots of each run of one holder that has served. The holders take turns, so that a false
@@ -432,7 +446,7 @@ impl Searches {
             let peer = &self.peers[member];
             request.answered.contains(member.index())
                 || (peer.is_unreachable() && request.pass_count > 1)
-                || (is_overdue && peer.served_at.is_none_or(|served_at| self.clock >= served_at + GAP_DEADLINE))
+                || (is_overdue && peer.served_at.is_none_or(|served_at| self.clock >= served_at + self.get_deadline()))
         })
     }
 
@@ -465,13 +479,13 @@ impl Searches {
                 !(is_at_head && are_reports_overdue) && reporters.count() >= report_threshold.into()
             };
             let served_starts = (search.holdings.iter())
-                .filter(|(member, _)| self.peers[**member].is_awaited(now, search))
+                .filter(|(member, _)| self.peers[**member].is_awaited(now, self.get_deadline(), search))
                 .filter_map(|(_, runs)| {
                     runs.iter().find(|run| run.end > head.index() && search.iter_missing(run).next().is_some())
                 })
                 .map(|run| run.start);
             let deferred = (search.holdings.iter())
-                .filter(|(member, _)| self.peers[**member].may_serve_deferred())
+                .filter(|(member, _)| self.peers[**member].deferred_unserved_time < self.get_deadline())
                 .flat_map(|(_, runs)| runs)
                 .filter_map(|run| intersect_runs(&search.deferred, run.start.max(end)..run.end).next());
             let unasked_starts = deferred.chain(search.iter_fetched(end).find(may_be_decided)).map(|run| run.start);

@@ -78,7 +78,7 @@ fn deadline_is_extended_only_at_the_minimum_rate() {
 #[test]
 fn response_that_never_completes_extends_the_deadline_by_a_bounded_time() {
     let time = find_gap_time(Duration::MAX, true).unwrap();
-    assert!(time.abs_diff(GAP_DEADLINE * PARTIAL_RESPONSE_FACTOR) <= TRIAL_INTERVAL, "time {time:?}");
+    assert!(time.abs_diff(GAP_DEADLINE * SLOW_TRANSFER_FACTOR) <= TRIAL_INTERVAL, "time {time:?}");
 }
 
 #[test]
