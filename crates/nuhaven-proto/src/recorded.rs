@@ -119,9 +119,14 @@ impl RecordedUpdates {
         slot.index() < self.get_end(slot)
     }
 
+    /// Returns the first slot of the highest chain of carriers that has a gap, or else the lowest slot of `sender`.
+    pub fn get_carrier_floor(&self, sender: MemberId) -> Slot {
+        Slot { sender, seq: self.senders.get(&sender).map_or(Seq(0), |sender| sender.carrier_floor) }
+    }
+
     /// Returns whether a gap over carriers may have skipped the original in `slot`.
     pub fn is_below_carrier_gap(&self, slot: Slot) -> bool {
-        self.senders.get(&slot.sender).is_some_and(|sender| slot.seq < sender.carrier_floor)
+        slot < self.get_carrier_floor(slot.sender)
     }
 
     /// Returns whether this node may have discarded an echo for the original in `slot`.

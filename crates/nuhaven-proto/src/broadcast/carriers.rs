@@ -136,7 +136,7 @@ impl Broadcast {
             UpdateState::Unretained => (false, true),
             UpdateState::Unrecorded | UpdateState::MaybeSkipped => {
                 let may_have_forgotten =
-                    state == UpdateState::MaybeSkipped || self.recorded.is_below_echo_floor(origin.slot);
+                    self.recorded.is_below_carrier_gap(origin.slot) || self.recorded.is_below_echo_floor(origin.slot);
                 let has_echoed_original = iter_echoes().any(|holder| holder.slot == origin.slot);
                 (iter_echoes().any(|holder| holder.origin_id != origin.id), may_have_forgotten && !has_echoed_original)
             }

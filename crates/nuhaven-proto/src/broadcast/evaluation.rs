@@ -11,7 +11,7 @@ use super::rules::{Facts, PrevState, Quorums, apply_rules};
 use crate::history::{History, MAX_LOOKUPS_PER_SENDER};
 use crate::message::Header;
 use crate::params::Thresholds;
-use crate::types::{MessageRef, Slot, Votes};
+use crate::types::{MessageRef, Seq, Slot, Votes};
 
 /// The deliveries whose lookups one chain starts at once.
 const MAX_PARALLEL_DELIVERY_LOOKUPS: usize = 32;
@@ -72,6 +72,11 @@ impl Broadcast {
                 self.chains[first.sender].insert(index, chain);
             }
             effects.drain(..).for_each(|effect| self.apply_effect(effect));
+            // Its head shows which cited updates its gap has skipped.
+            if first.seq.is_carrier() && first == self.recorded.get_carrier_floor(first.sender) {
+                let lowest = *Slot::range_of(first.sender).start();
+                self.wake_waiters_in(lowest..=Slot { seq: Seq(first.seq.0 - 1), ..first });
+            }
         }
         let missing = std::mem::take(&mut self.changes.missing);
         self.changes.missing = self.sort_missing_slots(missing);

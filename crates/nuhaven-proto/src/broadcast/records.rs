@@ -3,6 +3,7 @@
 use std::task::{Poll, ready};
 
 use super::Broadcast;
+use super::chain::Chain;
 use crate::history::History;
 use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
 use crate::storage::Gap;
@@ -55,7 +56,7 @@ impl Broadcast {
         history: &mut impl History,
     ) -> Poll<UpdateState> {
         Poll::Ready(match self.recorded.get_chain(update.slot).filter(|chain| update.slot <= chain.last) {
-            None if self.recorded.is_below_carrier_gap(update.slot) => UpdateState::MaybeSkipped,
+            None if self.may_be_skipped(update.slot) => UpdateState::MaybeSkipped,
             None => UpdateState::Unrecorded,
             Some(chain) if (chain.last, chain.last_id) == (update.slot, Some(update.id)) => UpdateState::Recorded,
             Some(_) => match ready!(history.poll_recorded_id(asking_sender, update)) {
@@ -69,7 +70,20 @@ impl Broadcast {
     /// Returns whether a decided message that cites the original in `slot` must wait. It compares no id: a quorum that has
     /// pruned the index may have echoed a false one, which would block the members that retain it forever.
     pub(super) fn is_awaited(&self, slot: Slot) -> bool {
-        !self.recorded.is_below_end(slot) && !self.recorded.is_below_carrier_gap(slot)
+        !self.recorded.is_below_end(slot) && !self.may_be_skipped(slot)
+    }
+
+    /// A chain holds its carriers in the order of their originals, so those after its gap may still record `slot`.
+    fn may_be_skipped(&self, slot: Slot) -> bool {
+        let floor = self.recorded.get_carrier_floor(slot.sender);
+        let may_record = |chain: &Chain| {
+            let mut heads = chain.versions.range(chain.find_slot(chain.next_index));
+            let head = heads.find(|version| version.has_decided_header());
+            chain.get_last_delivered_elsewhere().is_some()
+                && !chain.is_head_unavailable
+                && head.is_none_or(|head| head.origin_seq <= slot.seq)
+        };
+        slot < floor && !self.get_chain(floor).is_some_and(may_record)
     }
 
     /// Returns the first update that the delivery of `header` waits for.

@@ -149,8 +149,8 @@ impl Peer {
         RETRY_INTERVAL * self.unanswered_count > timeout
     }
 
-    fn is_trial_due(&self, now: Duration) -> bool {
-        self.has_refused || self.tried_at.is_none_or(|tried_at| now >= tried_at + TRIAL_INTERVAL)
+    fn is_trial_due(&self, now: Duration, interval: Duration) -> bool {
+        self.has_refused || self.tried_at.is_none_or(|tried_at| now >= tried_at + interval)
     }
 }
 
@@ -327,12 +327,13 @@ impl Searches {
 
     /// Records that `member` has served a new message.
     pub fn record_arrival(&mut self, member: MemberId, slot: Slot) {
+        let deadline = self.get_deadline();
         let Some(search) = find_search(&mut self.searches, slot) else { return };
         let peer = &mut self.peers[member];
         (peer.served_at, peer.unanswered_count, peer.deferred_unserved_time) = (Some(self.clock), 0, Duration::ZERO);
         if intersect_runs(&search.deferred, slot.index()..slot.end()).next().is_none() {
             // Only its own message revives a member that has missed the deadline.
-            peer.unserved_time = peer.unserved_time.min(GAP_DEADLINE - TRIAL_INTERVAL);
+            peer.unserved_time = peer.unserved_time.min(deadline - TRIAL_INTERVAL);
             (self.extension, self.transfer_time) = (self.extension + EXTENSION_PER_MESSAGE, self.clock);
             (peer.tried_at, search.progressed_at) = (Some(self.clock), self.clock);
         }
@@ -362,15 +363,10 @@ impl Searches {
         for (&first, search) in &self.searches {
             let has_source = search.iter_claimants(&search.missing).any(|member| self.peers[member].has_served());
             let is_stalled = !has_source || now >= search.progressed_at + RETRY_INTERVAL;
-            // Further responses would only share the link with this one.
-            let responding = search
-                .iter_claimants(&search.missing)
-                .find(|&member| self.is_source(member, search) && is_responding(member));
             for (kind, indexes) in [&search.missing, &search.deferred].into_iter().enumerate() {
                 for member in search.iter_claimants(indexes) {
                     let searches = &mut claims.entry(member).or_default()[kind];
-                    let is_tried = is_stalled && (responding.is_none() || is_responding(member));
-                    searches.extend(is_tried.then_some((first, &search.holdings[&member], indexes)));
+                    searches.extend(is_stalled.then_some((first, &search.holdings[&member], indexes)));
                 }
             }
         }
@@ -383,9 +379,13 @@ impl Searches {
                 peer.unserved_time = peer.unserved_time.saturating_sub(extension);
             }
         }
+        // Further responses would only share the link with that one.
+        let is_busy = claims.keys().any(|&member| self.peers[member].unserved_time < deadline && is_responding(member));
+        let slowdown = if is_busy { SLOW_TRANSFER_FACTOR } else { 1 };
         let mut due = Vec::from_iter(claims.into_iter().filter(|(member, [missing, deferred])| {
             let peer = &self.peers[*member];
-            peer.is_trial_due(now) && (!missing.is_empty() || (!deferred.is_empty() && peer.unserved_time >= deadline))
+            peer.is_trial_due(now, TRIAL_INTERVAL * slowdown)
+                && (!missing.is_empty() || (!deferred.is_empty() && peer.unserved_time >= deadline))
         }));
         due.sort_by_key(|(member, _)| self.peers[*member].tried_at);
         // The search, the part and the slot vary, since an honest holder may be unable to read some.
@@ -394,8 +394,8 @@ impl Searches {
         for (turn, (member, [missing, mut deferred])) in turns.zip(due) {
             let (peer, is_responding) = (&mut self.peers[member], is_responding(member));
             let tried_at = peer.tried_at.replace(now);
-            let elapsed = tried_at.map_or(Duration::ZERO, |tried_at| (now - tried_at).min(2 * TRIAL_INTERVAL));
-            let elapsed = if is_responding { elapsed / SLOW_TRANSFER_FACTOR } else { elapsed };
+            let elapsed =
+                tried_at.map_or(Duration::ZERO, |tried_at| ((now - tried_at) / slowdown).min(2 * TRIAL_INTERVAL));
             if peer.unserved_time >= deadline && !deferred.is_empty() {
                 peer.deferred_unserved_time += elapsed;
             }

@@ -292,6 +292,19 @@ fn gap_over_carriers_becomes_a_gap_over_the_cited_updates() {
 }
 
 #[test]
+fn reply_waits_for_a_carrier_after_the_gap_only_if_that_may_hold_its_link() {
+    for (cited_index, expected_count) in [(0, 1), (2, 0)] {
+        let (mut node, originals) = (TestNode::new(10), create_originals(3, 0));
+        let carriers = create_carriers(1, TERM + 2, false, &originals);
+        node.broadcast.raise_ends(carriers[2].slot(), crate::broadcast::Ends::from_delivered(3));
+        node.broadcast.skip_history(Gap { first_index: 0, last: carriers[0].slot(), last_id: None });
+        assert!(decide_headers(&mut node, &[create_reply(carriers[cited_index].origin())]).is_empty());
+        assert_eq!(decide_headers(&mut node, &carriers[1..2]).len(), 1 + expected_count);
+        assert_eq!(list_repeats(&decide_headers(&mut node, &carriers[2..])), vec![false; 2 - expected_count]);
+    }
+}
+
+#[test]
 fn term_below_the_promise_gets_no_echo_and_is_ready_only_by_readies() {
     let (mut node, headers) = (TestNode::new(10), list_headers(&create_originals(1, 0)));
     let voters = node.list_voters();
