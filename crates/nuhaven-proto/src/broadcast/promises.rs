@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use super::Broadcast;
 use super::chain::{Chain, Version};
+use crate::fence::MAX_REPLY_SLOTS;
 use crate::types::{MemberId, MessageRef, Slot, Votes};
 
 /// How long [`Broadcast::expect_messages`] admits a chain.
 const EXPECTATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Per sender. The oldest expectation gives way.
-const MAX_EXPECTED_CHAINS: usize = 16;
+/// Per sender and source, so that no source displaces the chains of another. The oldest expectation gives way.
+const MAX_EXPECTED_CHAINS: usize = MAX_REPLY_SLOTS + 1;
 
 #[derive(Clone, Copy, Default)]
 pub struct Promise {
@@ -21,8 +22,8 @@ pub struct Promise {
 #[derive(Default)]
 pub struct Proposals {
     tips: BTreeMap<MemberId, MessageRef>,
-    /// For each chain, the end of its expected slots and their deadline.
-    expected: BTreeMap<Slot, (u32, Duration)>,
+    /// For each chain and source, the end of its expected slots and their deadline.
+    expected: BTreeMap<(Slot, MemberId), (u32, Duration)>,
 }
 
 /// The last slot of each chain of one sender that a proposal needs. The unrecorded messages up to it are pinned.
@@ -77,11 +78,13 @@ impl Broadcast {
     }
 
     /// Admits the messages up to `last` in its chain for [`EXPECTATION_TIMEOUT`], although they may get no echo.
-    pub fn expect_messages(&mut self, last: Slot) {
+    pub fn expect_messages(&mut self, source: MemberId, last: Slot) {
         let expected = &mut self.proposals.expected;
-        let (end, deadline) = expected.entry(last.chain()).or_default();
+        let (end, deadline) = expected.entry((last.chain(), source)).or_default();
         (*end, *deadline) = (last.end().max(*end), self.now + EXPECTATION_TIMEOUT);
-        let chains = expected.range(Slot::range_of(last.sender));
+        let (first_slot, last_slot) = Slot::range_of(last.sender).into_inner();
+        let chains = expected.range((first_slot, source)..=(last_slot, source));
+        let chains = chains.filter(|((_, member), _)| *member == source);
         if chains.clone().count() > MAX_EXPECTED_CHAINS
             && let Some((&oldest, _)) = chains.min_by_key(|(_, (_, deadline))| *deadline)
         {
@@ -90,8 +93,9 @@ impl Broadcast {
     }
 
     pub fn is_expected(&self, slot: Slot) -> bool {
-        let expected = self.proposals.expected.get(&slot.chain());
-        expected.is_some_and(|&(end, deadline)| slot.index() < end && self.now < deadline)
+        let mut expected =
+            self.proposals.expected.range((slot.chain(), MemberId(0))..=(slot.chain(), MemberId(u16::MAX)));
+        expected.any(|(_, &(end, deadline))| slot.index() < end && self.now < deadline)
     }
 
     pub(super) fn expire_proposals(&mut self) {

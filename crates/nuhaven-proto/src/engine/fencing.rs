@@ -260,7 +260,7 @@ impl Engine {
         let ancestors = ancestors.filter(|&slot| broadcast.find_stored(slot, None).is_none());
         let mut targets = vec![Target { slot, id: Some(last.id) }];
         targets.extend(ancestors.map(|slot| Target { slot, id: None }));
-        self.broadcast.expect_messages(slot);
+        self.broadcast.expect_messages(peer, slot);
         self.send_packet(peer, &Packet::Pull(targets));
     }
 }
