@@ -61,10 +61,11 @@ fn find_gap_time(serving_interval: Duration, is_responding: bool) -> Option<Dura
     (0..1000).map(|step| STEP * step).find(|&now| {
         run_step(&mut searches, now, &histories, 2, |_| Some(0));
         searches.poll_trial_pulls(|_| is_responding);
+        let is_unserved = searches.find_unserved_end(histories[0].range.first, 1, |_| true).is_some();
         if now.as_millis().is_multiple_of(serving_interval.as_millis()) {
             searches.record_arrival(MemberId(1), histories[1].range.first);
         }
-        searches.find_unserved_end(histories[0].range.first, 1, |_| true).is_some()
+        is_unserved
     })
 }
 
