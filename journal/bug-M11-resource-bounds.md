@@ -17,14 +17,9 @@ let this node's own pulls use up an honest peer's probes.
 **Cost.** Among 3,000 members, each of 30 hubs has at most 3,250 messages in flight instead of 16,384, and 676 if all members are hubs. Rosters of up to
 100 members are unchanged. A retry that reaches a relay while the earlier copy is queued there is lost at that relay.
 
-**Open.**
+**Fixed later.** One vote for the tip of an advancing chain allocated a tally for each of its versions, and a start loaded every unvoted header: [lagging-versions](lagging-versions.md).
+The log stored each roster version whole: [roster-transfer](roster-transfer.md#ranges-and-differences).
 
-- One vote for the tip of a chain that still advances allocates a tally of 512 bytes for each of its versions: by calculation 830 MB for a fifth of
-  3,000 members with full windows (`known_issue_m11_one_voter_allocates_a_tally_for_every_version_of_an_advancing_chain`).
-  Three local changes were worked out, and none was built, because each would pass that test without giving the bound. If the cleanup frees the tallies, the next vote allocates them again.
-  If versions beyond every honest vote get none, the sender shows its chain to 177 members of the sample. If equal tallies are shared, 100 hostile voters with 8 bitmaps each still
-  make 800 of a window's 2,166 differ. It needs one end per voter and chain in place of a bitmap per version, which replaces the vote counting.
-- The log stores each roster version whole, and a start reads all of them: 1.6 GB of disk and 531 MB of memory for 1,000 versions of 3,000 members.
-  Only the authorities can cause it. It needs a record of differences in the log. That changes a released format without
-  fixing a loss or a wrong answer, and one damaged record would take every later version with it
-  (`known_issue_m11_each_roster_version_stores_its_unchanged_members_again`).
+**Open.** Each structure has a bound, but their sum exceeds 512 MB. Full windows of 600 hubs with 64 links per message, together with the full claim limits of 100 voters, took 590 MB without the transport
+(`known_issue_m11_full_windows_with_links_and_full_claim_limits_exceed_512_mb`). The claims add about 160 MB, because each voter can name 7,000 chains of its own. A total for all voters
+would need an eviction order that keeps the honest ones, and was not designed. The transport's limits allow another 119 MB.

@@ -9,11 +9,11 @@ use nuhaven_harness::scenario::Scenario;
 use nuhaven_proto::engine::{NodeState, Protocol};
 use nuhaven_proto::message::Draft;
 use nuhaven_proto::roster::{Budget, Quota};
-use nuhaven_proto::types::{Class, MemberId, MessageRef, Slot, Votes};
-use nuhaven_proto::wire::Frame;
+use nuhaven_proto::types::{Class, MemberId, MessageRef, Seq, Slot, Votes};
+use nuhaven_proto::wire::{ChainVotes, Frame};
 use nuhaven_store::{Config, DiskFileSystem};
 
-use super::node::{FEEDBACK_THRESHOLD, Node};
+use super::node::{COMMITTED, ECHOED, FEEDBACK_THRESHOLD, Node};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,6 +33,23 @@ fn send_votes(node: &mut Node, ranks: Range<usize>, references: &[MessageRef], v
     let tip = node.sign_message(None, 0);
     node.send_frame(ranks, &frame, &tip);
     node.sent_packets.clear();
+}
+
+/// Each hostile voter names as many unknown chains and ids of its own as the node keeps.
+fn fill_claim_limits(node: &mut Node) {
+    let tip = node.sign_message(None, 0);
+    for rank in SAMPLE_SIZE - HOSTILE_VOTER_COUNT..SAMPLE_SIZE {
+        let create_slot =
+            |sender, number| Slot { sender: MemberId(sender), seq: Seq::new(1, 4 * rank as u32 + number, 0) };
+        for (number, ends) in [(0, ECHOED), (1, COMMITTED), (2, [0, 1, 0, 0])] {
+            let create_chain = |sender| ChainVotes { tip: create_slot(sender, number), ends, is_current: true };
+            node.send_frame([rank], &Frame { chains: (0..3000).map(create_chain).collect(), ..Frame::default() }, &tip);
+        }
+        for (number, votes) in [(0, Votes::ECHO), (1, Votes::COMMIT)] {
+            let create_reference = |sender| MessageRef { slot: create_slot(sender, number), id: tip.header().id() };
+            send_votes(node, rank..rank + 1, &Vec::from_iter((0..1024).map(create_reference)), votes);
+        }
+    }
 }
 
 fn start_node(directory: &Path) -> Node {
@@ -55,12 +72,22 @@ fn read_peak_bytes() -> u64 {
 /// The senders use most of the default budget for messages with `link_count` links, of which the node gets those that
 /// `is_sent` selects. `echo_count` voters echo the tips.
 fn assert_memory_bound(link_count: usize, echo_count: usize, is_sent: impl Fn(u32) -> bool) {
+    assert_memory_bound_after(|_| (), link_count, echo_count, is_sent);
+}
+
+fn assert_memory_bound_after(
+    prepare: fn(&mut Node),
+    link_count: usize,
+    echo_count: usize,
+    is_sent: impl Fn(u32) -> bool,
+) {
     let directory = tempfile::tempdir().unwrap();
     let mut node = start_node(directory.path());
     node.run_steps(200);
     send_votes(&mut node, 0..SAMPLE_SIZE, &[], Votes::ECHO);
     node.run_steps(200);
     assert_eq!(node.engine.state(), NodeState::Ready, "precondition: the node echoes");
+    prepare(&mut node);
     let (mut tips, mut prefixes) = (Vec::new(), Vec::<Vec<MessageRef>>::new());
     let keys = Vec::from_iter(HOSTILE_SENDERS.map(|sender| node.scenario.derive_key(sender.into())));
     let mut template = Draft::default();
@@ -131,4 +158,11 @@ fn full_windows_that_get_no_echo_stay_within_512_mb() {
 #[ignore = "signs 950,000 messages"]
 fn advancing_chains_with_holes_stay_within_512_mb() {
     assert_memory_bound(0, HOSTILE_VOTER_COUNT, |index| index % 2 == 1);
+}
+
+#[test]
+#[ignore = "signs and verifies 950,000 messages"]
+#[should_panic(expected = "exceeds 512000000")]
+fn known_issue_m11_full_windows_with_links_and_full_claim_limits_exceed_512_mb() {
+    assert_memory_bound_after(fill_claim_limits, 64, FEEDBACK_THRESHOLD, |_| true);
 }
