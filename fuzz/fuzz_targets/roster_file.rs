@@ -19,7 +19,11 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, &[u8])| {
     }
     let records = [ROSTERS.current().encode(), [b"NHDELTA1", &ROSTERS.current().hash()[..], data].concat().into()];
     if let Ok(history) = RosterHistory::new(ROSTERS.current().clone(), &records) {
-        assert_eq!(history.current().hash(), ROSTERS.current().hash(), "a record without a valid signature was accepted");
+        assert_eq!(
+            history.current().hash(),
+            ROSTERS.current().hash(),
+            "a record without a valid signature was accepted"
+        );
     }
     assert_eq!(RosterSync::default().handle_fork_notice(Default::default(), data, &mut ROSTERS.clone()), None);
     let text = String::from_utf8_lossy(data);
