@@ -115,7 +115,7 @@ fn read_and_prune(file_system: &MemoryFileSystem) -> Result<(), Box<dyn std::err
     }
     for seconds in 1..4 {
         flusher.run_maintenance(Now { monotonic: Duration::from_secs(seconds), unix_micros: 0 })?;
-        writer.get_key_horizon_micros();
+        writer.get_key_horizon_micros(0);
     }
     Ok(())
 }

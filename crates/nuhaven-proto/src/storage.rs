@@ -30,8 +30,9 @@ pub trait Storage: Send {
     /// Returns the reference of the retained record whose original has `id`.
     fn find_update(&mut self, id: MessageId) -> Option<MessageRef>;
 
-    /// Returns the wall-clock time since which [`Self::find_saved_key`] finds every key, or 0 if none has expired.
-    fn get_key_horizon_micros(&mut self) -> u64;
+    /// Returns the wall-clock time since which [`Self::find_saved_key`] finds every key, or 0 if none has expired. After a step
+    /// of that clock, it also covers the earlier readings near `first_attempt_micros`.
+    fn get_key_horizon_micros(&mut self, first_attempt_micros: u64) -> u64;
 
     /// Returns the id of the retained delivery in `slot`.
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId>;
@@ -206,8 +207,8 @@ pub enum Record<'a> {
     /// Sets or removes a value of at most [`MAX_ENTRY_SIZE`] bytes. It is exempt from retention, and survives the loss of
     /// any one sector.
     Entry(EntryKey, Option<&'a [u8]>),
-    /// Sets or removes a value of at most a payload's size. It is exempt from retention, and is read on demand. After 2 s
-    /// without a delivery, or at most 15 s, it survives the loss of any one sector.
+    /// Sets or removes a value of at most a payload's size. It is exempt from retention, and is read on demand. After 15 s, or
+    /// 2 s without any delivery, it survives the loss of any one sector.
     Blob(EntryKey, Option<&'a [u8]>),
     /// Releases the displaced messages, origins, unsaved updates and other sender state of log formats 1 to 5.
     LegacyOutboxImported,

@@ -149,7 +149,7 @@ impl Storage for NullStorage {
     fn find_update(&mut self, _: MessageId) -> Option<MessageRef> {
         None
     }
-    fn get_key_horizon_micros(&mut self) -> u64 {
+    fn get_key_horizon_micros(&mut self, _: u64) -> u64 {
         0
     }
     fn get_delivered_id(&mut self, _: Slot) -> Option<MessageId> {

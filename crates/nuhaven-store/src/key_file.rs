@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{BlockFile, FRAME_SIZE};
 use crate::file_system::sectors::MAX_SECTOR_SIZE;
-use crate::index::Key;
+use crate::index::{Key, word_filter::WordFilter};
 use crate::shared::Shared;
 use crate::{FileId, StoreError};
 
@@ -25,6 +25,9 @@ const SPARE_ENTRY_COUNT: u64 = 2;
 pub const ENTRIES_PER_BLOCK: u64 = (METADATA_SIZE as u64 - 1) / MAX_ENCODED_ENTRY_SIZE - SPARE_ENTRY_COUNT;
 /// That of log formats 3 to 5.
 pub const LEGACY_ENTRIES_PER_BLOCK: u64 = 39;
+
+/// A filter has 10.7 bits per key, for about 1.5% of false positives.
+const KEYS_PER_FILTER_WORD: u64 = 6;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct KeyEntry {
@@ -67,6 +70,10 @@ impl KeyFile {
         FileId::Keys(self.offsets.start, self.offsets.end)
     }
 
+    pub fn count_filter_words(&self) -> u64 {
+        self.entry_count.div_ceil(KEYS_PER_FILTER_WORD).max(1)
+    }
+
     pub fn block_count(&self) -> u64 {
         self.size / BLOCK_SIZE
     }
@@ -104,16 +111,25 @@ pub struct KeyFileWriter {
     entries: Vec<KeyEntry>,
     chunks: Vec<Bytes>,
     written_size: u64,
+    filter: WordFilter,
 }
 
 impl KeyFileWriter {
     pub fn new(output: KeyFile) -> Self {
-        Self { output: KeyFile { size: 0, ..output }, entries: Vec::new(), chunks: Vec::new(), written_size: 0 }
+        Self {
+            output: KeyFile { size: 0, ..output },
+            entries: Vec::new(),
+            chunks: Vec::new(),
+            written_size: 0,
+            filter: WordFilter::default(),
+        }
     }
 
     /// Entries must be pushed in the order of [`KeyEntry::compute_sort_key`].
     pub fn push_entry(&mut self, shared: &Shared, entry: KeyEntry) {
-        self.advance_to_home_block(shared, compute_hash(shared.salt, entry.key.key_hash));
+        let hash = compute_hash(shared.salt, entry.key.key_hash);
+        self.filter.insert(hash, self.output.count_filter_words() as usize);
+        self.advance_to_home_block(shared, hash);
         self.entries.push(entry);
         if self.output.is_full(&self.entries) {
             self.finish_block(shared);
@@ -127,13 +143,13 @@ impl KeyFileWriter {
         Ok(shared.file_system.sync_file(self.output.file())?)
     }
 
-    /// Makes the file and its name durable.
-    pub fn finish_file(mut self, shared: &Shared) -> Result<KeyFile, StoreError> {
+    /// Makes the file and its name durable, and returns it with its filter.
+    pub fn finish_file(mut self, shared: &Shared) -> Result<(KeyFile, WordFilter), StoreError> {
         self.advance_to_home_block(shared, u64::MAX);
         self.finish_block(shared);
         self.flush_blocks(shared)?;
         shared.file_system.sync_directory()?;
-        Ok(self.output)
+        Ok((self.output, self.filter))
     }
 
     fn advance_to_home_block(&mut self, shared: &Shared, hash: u64) {

@@ -19,6 +19,7 @@ use crate::checkpoint::{Snapshot, StoredCheckpoint};
 use crate::entry::{LegacyDelivery, StoredEntry};
 use crate::index::terms::HeaderTerms;
 use crate::key_file::{KeyFile, LEGACY_ENTRIES_PER_BLOCK};
+use crate::key_horizon::WallClock;
 use crate::record::{Location, LogRecord, ORIGIN_BITS, PermanentRecord, decode_sequence, packed_reference};
 use crate::state::{Checkpoint, Epoch, Floors, Segment};
 use crate::version_map::StoredVersion;
@@ -179,13 +180,13 @@ impl Record {
             Self::Permanent(record) => LogRecord::Permanent(record),
             Self::Incarnation(seq) => LogRecord::LegacyOutbox(OutboxRecord::Incarnation(seq)),
             Self::Epoch(tag) => LogRecord::Epoch(tag),
-            Self::Prune(last_slots) => LogRecord::Prune(last_slots.clone(), last_slots),
+            Self::Prune(last_slots) => LogRecord::Prune(last_slots.clone(), last_slots, 0),
             Self::Version(version) => LogRecord::Version(version),
             Self::Delivery(delivery, prev, terms) => {
                 LogRecord::Delivery(delivery.into(), prev, FirstPrior::Unknown, terms)
             }
             Self::CompactVotes(bytes) => LogRecord::CompactVotes(bytes),
-            Self::Clock(micros) => LogRecord::Clock(micros),
+            Self::Clock(micros) => LogRecord::Clock(micros, WallClock::default()),
             Self::Delete(offset) => LogRecord::Delete(offset),
             Self::Unsaved(reference, update) => LogRecord::LegacyOutbox(OutboxRecord::Unsaved(reference, update)),
             Self::SavedKey(key) => LogRecord::SavedKey(key),
@@ -248,6 +249,11 @@ pub fn decode_checkpoint(block: &Block) -> Result<StoredCheckpoint<Checkpoint>, 
         first.segments.last().map_or(0, |segment| segment.first_position.saturating_add(segment.entry_count));
     let log = Checkpoint {
         format_1_end,
+        pruned_visible_end: first
+            .segments
+            .iter()
+            .find(|segment| !segment.is_pruned)
+            .map_or(format_1_end, |segment| segment.first_position),
         visible_floors: list_floors(&first.frontier),
         recorded: RecordedUpdates::from_frontier(&first.frontier),
         frontier: first.frontier,

@@ -28,12 +28,12 @@ impl Reader {
         Self { shared }
     }
 
-    /// Fails unless `text` is a cursor in this log's retained history.
+    /// Fails unless `text` is a cursor in this log's retained history. One that lacks only pruned repeats becomes the oldest cursor.
     pub fn parse_cursor(&self, text: &str) -> Result<Cursor, ReadError> {
         let state = self.shared.state.read();
         let cursor =
             Cursor::parse(text).ok_or(ReadError::MalformedCursor { oldest_cursor: state.get_oldest_cursor() })?;
-        check_cursor(&state, cursor).map(|()| cursor)
+        check_cursor(&state, cursor)
     }
 
     /// The cursor before the oldest retained entry.
@@ -283,13 +283,14 @@ impl Reader {
     }
 }
 
-pub(crate) fn check_cursor(state: &State, cursor: Cursor) -> Result<(), ReadError> {
+/// Returns the equivalent cursor within the retained entries.
+pub(crate) fn check_cursor(state: &State, cursor: Cursor) -> Result<Cursor, ReadError> {
     let positions = state.positions();
     if cursor.position > positions.end || cursor != state.get_cursor(cursor.position) {
         Err(ReadError::UnknownHistory { oldest_cursor: state.get_oldest_cursor() })
-    } else if cursor.position < positions.start {
+    } else if cursor.position < state.log.pruned_visible_end {
         Err(ReadError::Pruned { oldest_cursor: state.get_oldest_cursor() })
     } else {
-        Ok(())
+        Ok(state.get_cursor(cursor.position.max(positions.start)))
     }
 }

@@ -19,6 +19,7 @@ use crate::block::FORMAT_VERSION;
 use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::terms::HeaderTerms;
 use crate::key_file::KeyFile;
+use crate::key_horizon::WallClock;
 use crate::legacy::{self, OutboxRecord};
 use crate::version_map::StoredVersion;
 
@@ -47,8 +48,9 @@ pub enum LogRecord {
     Permanent(PermanentRecord),
     /// The cursor tag of the entries that follow.
     Epoch(u64),
-    /// Prunes the entries of the oldest retained segment, with their last closed and their last visible slots.
-    Prune(Vec<Slot>, Vec<Slot>),
+    /// Prunes the entries of the oldest retained segment, with their last closed and their last visible slots, and the
+    /// number of entries after the last visible one.
+    Prune(Vec<Slot>, Vec<Slot>, u64),
     /// A new message, and the votes for it in the same sync.
     Version(StoredVersion),
     /// With the slot of `prev` for the first delivery of an incarnation.
@@ -56,7 +58,7 @@ pub enum LogRecord {
     /// The encoded [`CompactVote`]s of one sync.
     CompactVotes(Bytes),
     /// A reading of the log's clock.
-    Clock(u64),
+    Clock(u64, WallClock),
     /// Releases the file of the pruned segment at this log offset.
     Delete(u64),
     SavedKey(SavedKey),

@@ -57,7 +57,7 @@ impl Reader {
     }
 
     /// Returns the first entries in `range` that match `filter`, after a bounded amount of work. A forward search fails
-    /// if `range.start` is pruned. A backward search ends at the oldest retained entry. Either stops before a damaged
+    /// if a visible entry after `range.start` is pruned. A backward search ends at the oldest retained entry. Either stops before a damaged
     /// message that may match, or fails if it has examined nothing else.
     pub fn search_entries(
         &self,
@@ -68,14 +68,20 @@ impl Reader {
     ) -> Result<Page, ReadError> {
         let is_forward = direction == Direction::Forward;
         let state = self.shared.state.read();
-        match check_cursor(&state, if is_forward { range.start } else { range.end }) {
-            Err(ReadError::Pruned { .. }) if !is_forward => {}
-            result => result?,
-        }
-        let mut positions = range.start.position..range.end.position.min(state.positions().end);
+        let start = match check_cursor(&state, if is_forward { range.start } else { range.end }) {
+            result if is_forward => result?.position.min(range.end.position.max(range.start.position)),
+            Ok(_) | Err(ReadError::Pruned { .. }) => range.start.position,
+            Err(error) => return Err(error),
+        };
+        let mut positions = start..range.end.position.min(state.positions().end);
         drop(state);
         let bodies = match self.search_positions(&mut positions, filter, direction, options) {
-            Err(ReadError::Pruned { .. }) if !is_forward => {
+            Err(ReadError::Pruned { .. }) if is_forward => {
+                let state = self.shared.state.read();
+                positions.start = check_cursor(&state, range.start)?.position.min(positions.end);
+                Vec::new()
+            }
+            Err(ReadError::Pruned { .. }) => {
                 positions = range.end.position..range.end.position;
                 Vec::new()
             }

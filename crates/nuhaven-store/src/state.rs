@@ -21,6 +21,7 @@ use crate::index::terms::{Term, list_header_terms};
 use crate::index::word_filter::WordFilter;
 use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, postings::Postings, run::Run, table};
 use crate::key_file::{KeyEntry, KeyFile};
+use crate::key_horizon::WallClock;
 use crate::record::{CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, to_mirror_reference};
 use crate::tail::Tail;
 use crate::values::Values;
@@ -56,12 +57,15 @@ pub struct Checkpoint {
     /// Of the closed and of the visible slots of the pruned entries.
     pub pruned_floors: Floors,
     pub pruned_visible_floors: Floors,
+    /// The position after the last pruned entry that clients see.
+    pub pruned_visible_end: u64,
     pub gap_floors: Floors,
     /// The first cursor of the log, and of each process that wrote an entry.
     pub epochs: Vec<Epoch>,
     pub archive_size: u64,
     /// The total time for which the store has been open.
     pub clock_micros: u64,
+    pub wall_clock: WallClock,
     /// The last complete one.
     pub snapshot: Snapshot,
     /// The position of the last delivery that needs a segment beyond [`Segment::min_needed_offset`], by its log offset.
@@ -195,8 +199,6 @@ pub struct State {
     pub active_keys: BTreeMap<(KeyHash, bool), KeyEntry>,
     /// A key file without one must be read.
     pub key_filters: BTreeMap<FileId, WordFilter>,
-    /// The wall clock at the last advance of the log's clock in this process.
-    pub unix_micros: Option<u64>,
     /// See [`crate::Config::max_age`].
     pub max_age_micros: u64,
     /// Disjoint and ascending. They cover the retained entries of the closed segments.
@@ -287,7 +289,8 @@ impl State {
         for time in self.iter_delivery_times().filter(|time| **time >= UNDATED_BIT) {
             *time = micros - unix_micros.saturating_sub(*time - UNDATED_BIT).min(step_micros);
         }
-        (self.log.clock_micros, self.unix_micros) = (micros, Some(unix_micros));
+        self.log.clock_micros = micros;
+        self.set_wall_clock(step_micros, unix_micros);
     }
 
     fn iter_delivery_times(&mut self) -> impl Iterator<Item = &mut u64> {
@@ -369,22 +372,6 @@ impl State {
         self.runs = runs.into();
     }
 
-    /// Returns the lowest [`KeyEntry::saved_at_micros`] that is within the age limit.
-    pub fn get_min_key_micros(&self) -> u64 {
-        self.log.clock_micros.saturating_sub(self.max_age_micros)
-    }
-
-    /// Returns a wall clock time since which no saved key has expired, or 0. It counts back by the log's clock, which
-    /// omits the time between processes, so no earlier reading of a wrong wall clock can make it too early.
-    pub fn get_key_horizon_micros(&self) -> u64 {
-        match self.log.key_horizon_micros.max(self.get_min_key_micros()) {
-            0 => 0,
-            micros => self
-                .unix_micros
-                .map_or(u64::MAX, |now| now.saturating_add(micros).saturating_sub(self.log.clock_micros)),
-        }
-    }
-
     pub fn get_key_bytes(&self) -> u64 {
         self.log.key_files.iter().map(|file| file.size).sum()
     }
@@ -448,7 +435,10 @@ impl State {
             LogRecord::Delivery(delivery, prev, first_prior, terms) => {
                 self.apply_entry(StoredEntry::Delivery(delivery), prev, first_prior, &terms)
             }
-            LogRecord::Clock(micros) => self.set_clock(micros),
+            LogRecord::Clock(micros, wall_clock) => {
+                self.set_clock(micros);
+                self.log.wall_clock = wall_clock;
+            }
             LogRecord::Delete(offset) => {
                 self.log.segments.retain(|segment| !segment.is_pruned || segment.offset != offset)
             }
@@ -471,12 +461,15 @@ impl State {
                 files.sort_by_key(|file| file.offsets.start);
             }
             LogRecord::Prune(..) if self.retained_segments().len() == 1 => return false,
-            LogRecord::Prune(closed_slots, visible_slots) => {
+            LogRecord::Prune(closed_slots, visible_slots, hidden_count) => {
                 let index = self.log.segments.len() - self.retained_segments().len();
                 self.log.segments[index].is_pruned = true;
                 self.log.pruned_floors.extend(closed_slots);
                 self.log.pruned_visible_floors.extend(visible_slots);
                 let segment = self.log.segments[index];
+                if hidden_count < segment.entry_count {
+                    self.log.pruned_visible_end = segment.positions().end - hidden_count;
+                }
                 self.postings_sizes.remove(&segment.offset);
                 self.log.pinned_segments.retain(|_, position| *position >= segment.positions().end);
             }

@@ -19,6 +19,7 @@ use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::{Key, terms::list_header_terms};
 use crate::key_file::{find_saved_key, select_key};
 use crate::legacy::OutboxRecord;
+use crate::recent_blobs::RecentBlobs;
 use crate::record::{Location, LogRecord, PermanentRecord, StoredMessage, to_mirror_reference};
 use crate::retained_gaps::RetainedGaps;
 use crate::shared::{Shared, extract_message};
@@ -53,6 +54,7 @@ pub struct Writer {
     batch: u64,
     overlay: Overlay,
     retained_gaps: RetainedGaps,
+    recent_blobs: RecentBlobs,
     /// Set from [`Storage::suspend_read_retries`] to [`Storage::resume_read_retries`].
     read_result: Option<Result<(), StoreError>>,
 }
@@ -85,6 +87,7 @@ impl Writer {
             batch: 1,
             overlay: Overlay::default(),
             retained_gaps,
+            recent_blobs: RecentBlobs::default(),
             read_result: None,
         }
     }
@@ -266,6 +269,7 @@ impl Storage for Writer {
             }
             Record::Blob(key, value) => {
                 let value = value.map(Bytes::copy_from_slice);
+                self.recent_blobs.set(key, value.clone());
                 overlay.blobs.insert(key, (batch, value.clone()));
                 value.map_or(Operation::Record(LogRecord::Blob(key, None)), |value| Operation::Blob(key, value))
             }
@@ -323,7 +327,7 @@ impl Storage for Writer {
     fn read_blob(&mut self, key: EntryKey) -> Option<Bytes> {
         self.evict_durable_batches();
         let pending = self.overlay.blobs.get(&key).map(|(_, value)| value.clone());
-        pending.unwrap_or_else(|| self.run_read(|shared| shared.read_blob(key)))
+        pending.unwrap_or_else(|| self.recent_blobs.get(key).or_else(|| self.run_read(|shared| shared.read_blob(key))))
     }
 
     fn find_update(&mut self, id: MessageId) -> Option<MessageRef> {
@@ -332,8 +336,8 @@ impl Storage for Writer {
         Some(pending.or_else(|| self.find_delivery(Key::Id(id)))?.get_origin())
     }
 
-    fn get_key_horizon_micros(&mut self) -> u64 {
-        self.shared.state.read().get_key_horizon_micros()
+    fn get_key_horizon_micros(&mut self, first_attempt_micros: u64) -> u64 {
+        self.shared.state.read().get_key_horizon_micros(first_attempt_micros)
     }
 
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {

@@ -198,8 +198,8 @@ impl Storage for ObservedStorage {
         self.writer.find_update(id)
     }
 
-    fn get_key_horizon_micros(&mut self) -> u64 {
-        self.writer.get_key_horizon_micros()
+    fn get_key_horizon_micros(&mut self, first_attempt_micros: u64) -> u64 {
+        self.writer.get_key_horizon_micros(first_attempt_micros)
     }
 
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {

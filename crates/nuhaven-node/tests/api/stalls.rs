@@ -77,7 +77,8 @@ fn reply_that_waits_for_a_blocked_read_does_not_block_the_server() {
     let node = &network.nodes[0];
     let id = node.publish("Route 9 is closed");
     // The indexes of the newest segments are in memory.
-    (0..48).for_each(|_| drop(node.publish([0; 65_536])));
+    // The log has each own payload twice.
+    (0..24).for_each(|_| drop(node.publish([0; 65_536])));
     std::thread::scope(|scope| {
         let read_guard = node.file_system.block_reads(None);
         let reply = scope.spawn(|| node.post(&format!("/v1/messages?link={id}")).body("Detour").expect_status(201));

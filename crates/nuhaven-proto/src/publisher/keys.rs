@@ -135,7 +135,7 @@ impl Publisher {
     /// Refuses a retry with an unknown key that this node may have forgotten.
     pub(super) fn check_horizon(&self, log: &mut Log, first_attempt_micros: Option<u64>) -> Result<(), PublishError> {
         let gap_micros = self.state.gap_horizon_micros.max(self.state.open_gap.map_or(0, |(_, micros)| micros));
-        let horizon_micros = log.storage.get_key_horizon_micros().max(gap_micros);
+        let horizon_micros = log.storage.get_key_horizon_micros(first_attempt_micros.unwrap_or(0)).max(gap_micros);
         match first_attempt_micros {
             Some(micros) if micros < horizon_micros => Err(PublishError::OutcomeUnknown { horizon_micros }),
             _ => Ok(()),

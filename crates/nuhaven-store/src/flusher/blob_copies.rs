@@ -1,6 +1,6 @@
 //! Keeps two intact copies of each blob that lasts, because no peer can supply one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use nuhaven_proto::storage::EntryKey;
@@ -11,45 +11,58 @@ use crate::blob::{to_blob_key, to_blob_reference};
 use crate::record::to_mirror_reference;
 use crate::writer::Operation;
 
-/// While the log gets deliveries, most blobs are removed sooner, and copying those would shorten the history.
-const BUSY_COPY_DELAY: Duration = Duration::from_secs(15);
-/// Applies once the log has had no delivery for this long.
-const IDLE_COPY_DELAY: Duration = Duration::from_secs(2);
+/// Applies to a blob after which nothing has been delivered.
+const COPY_DELAY: Duration = Duration::from_secs(2);
+/// The other blobs are mostly those of saved updates, which the engine removes sooner.
+const MAX_COPY_DELAY: Duration = Duration::from_secs(15);
 /// The bytes that one maintenance pass reads.
 const STEP_SIZE: u64 = 4 << 20;
 
+/// The blobs to check. Each passes from one queue to the next as it ages.
 #[derive(Default)]
 pub struct BlobQueue {
-    /// The blobs to check, each with the monotonic time of its write if it has not been copied yet.
-    keys: VecDeque<(Option<Duration>, EntryKey)>,
-    /// The end of the log, and the time at which it was first seen.
-    end_position: (u64, Duration),
+    /// With the monotonic time of the write, and the end position of the log before it.
+    new: VecDeque<(Duration, u64, EntryKey)>,
+    postponed: VecDeque<(Duration, EntryKey)>,
+    due: BTreeSet<EntryKey>,
+}
+
+impl BlobQueue {
+    fn advance_time(&mut self, now: Duration, end_position: u64) {
+        while let Some((time, position, key)) = self.new.pop_front_if(|(time, ..)| now >= *time + COPY_DELAY) {
+            if position == end_position {
+                self.due.insert(key);
+            } else {
+                self.postponed.push_back((time, key));
+            }
+        }
+        while let Some((_, key)) = self.postponed.pop_front_if(|(time, _)| now >= *time + MAX_COPY_DELAY) {
+            self.due.insert(key);
+        }
+    }
 }
 
 impl Flusher {
     pub(super) fn queue_new_blob(&mut self, key: EntryKey) {
-        self.blob_queue.keys.push_back((self.last_maintenance, key));
+        let end_position = self.shared.state.read().positions().end;
+        self.blob_queue.new.push_back((self.last_maintenance.unwrap_or_default(), end_position, key));
     }
 
-    /// Adds the blobs that are not queued already.
+    /// Makes the blobs due that are not waiting for their first copy.
     pub(super) fn queue_all_blobs(&mut self) {
-        let queued = std::collections::BTreeSet::from_iter(self.blob_queue.keys.iter().map(|&(_, key)| key));
+        let BlobQueue { new, postponed, due } = &mut self.blob_queue;
+        let waiting = BTreeSet::from_iter(new.iter().map(|(.., key)| key).chain(postponed.iter().map(|(_, key)| key)));
         let state = self.shared.state.read();
         let keys = state.log.open_versions.messages().filter_map(|(reference, _)| to_blob_key(reference));
-        keys.filter(|key| !queued.contains(key)).for_each(|key| self.blob_queue.keys.push_front((None, key)));
+        due.extend(keys.filter(|key| !waiting.contains(key)));
     }
 
     /// Writes the missing or damaged copy of each due blob that has an intact one.
     pub(super) fn copy_blobs(&mut self, now: Duration) -> Result<(), StoreError> {
         let (mut operations, mut read_size) = (Vec::new(), 0);
-        let end_position = self.shared.state.read().positions().end;
-        if end_position != self.blob_queue.end_position.0 {
-            self.blob_queue.end_position = (end_position, now);
-        }
-        let is_idle = now >= self.blob_queue.end_position.1 + IDLE_COPY_DELAY;
-        let delay = if is_idle { IDLE_COPY_DELAY } else { BUSY_COPY_DELAY };
-        let is_due = |written_at: Option<Duration>| written_at.is_none_or(|time| now >= time + delay);
-        while let Some((_, key)) = self.blob_queue.keys.pop_front_if(|(time, _)| is_due(*time) && read_size < STEP_SIZE)
+        self.blob_queue.advance_time(now, self.shared.state.read().positions().end);
+        while read_size < STEP_SIZE
+            && let Some(key) = self.blob_queue.due.pop_first()
         {
             let references = [to_blob_reference(key), to_mirror_reference(to_blob_reference(key))];
             let locations = references.map(|reference| self.shared.find_open_location(reference));

@@ -19,15 +19,18 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Clock {
     /// The last durable reading.
     pub written_micros: u64,
+    /// Whether a reading of the wall clock is not durable yet.
+    pub has_unwritten_reading: bool,
     /// The monotonic time of the last [`Flusher::advance_clock`].
     pub advanced_at: Option<Duration>,
 }
 
 impl Clock {
-    /// Returns a record of the clock if it has advanced. The caller must write it.
+    /// Returns a record of the clock if it has been read. The caller must write it.
     pub fn take_unwritten(&mut self, state: &State) -> Option<LogRecord> {
-        let micros = state.log.clock_micros;
-        (std::mem::replace(&mut self.written_micros, micros) != micros).then_some(LogRecord::Clock(micros))
+        self.written_micros = state.log.clock_micros;
+        std::mem::take(&mut self.has_unwritten_reading)
+            .then_some(LogRecord::Clock(self.written_micros, state.log.wall_clock))
     }
 }
 
@@ -36,6 +39,7 @@ impl Flusher {
     /// expires early if that is stale.
     pub fn advance_clock(&mut self, now: Now) {
         self.reconnection.advance_time(now);
+        self.clock.has_unwritten_reading = true;
         let last = self.clock.advanced_at.replace(now.monotonic).unwrap_or(now.monotonic);
         let step = now.monotonic.saturating_sub(last).min(MAX_STEP);
         self.shared.state.write().advance_clock(step.as_micros() as u64, now.unix_micros);
@@ -52,7 +56,8 @@ impl Flusher {
     }
 
     pub(super) fn write_clock(&mut self) -> Result<(), StoreError> {
-        self.clock.written_micros = self.shared.state.read().log.clock_micros;
-        self.sync_operations([Operation::Record(LogRecord::Clock(self.clock.written_micros))])
+        self.clock.has_unwritten_reading = true;
+        let record = self.clock.take_unwritten(&self.shared.state.read());
+        self.sync_operations(Vec::from_iter(record.map(Operation::Record)))
     }
 }

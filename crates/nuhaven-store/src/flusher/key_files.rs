@@ -3,6 +3,7 @@
 use super::Flusher;
 use super::retention::SEGMENTS_PER_MAX_AGE;
 use crate::file_system::sectors::remove_block_file;
+use crate::index::word_filter::WordFilter;
 use crate::key_file::{ENTRIES_PER_BLOCK, KeyEntry, KeyFile, KeyFileWriter};
 use crate::record::LogRecord;
 use crate::shared::Shared;
@@ -62,7 +63,7 @@ impl KeyMerge {
 
 impl Flusher {
     /// Writes the keys of the active segment, which is complete.
-    pub(super) fn write_key_file(&self, state: &State) -> Result<Option<KeyFile>, StoreError> {
+    pub(super) fn write_key_file(&self, state: &State) -> Result<Option<(KeyFile, WordFilter)>, StoreError> {
         let (segment, mut entries) = (state.active_segment(), Vec::from_iter(state.active_keys.values().copied()));
         let times = entries.iter().map(|entry| entry.saved_at_micros);
         let Some((first_micros, last_micros)) = times.clone().min().zip(times.max()) else { return Ok(None) };
@@ -77,7 +78,7 @@ impl Flusher {
         });
         entries.sort_by_cached_key(|entry| entry.compute_sort_key(state.salt));
         entries.into_iter().for_each(|entry| writer.push_entry(&self.shared, entry));
-        writer.finish_file(&self.shared).inspect(|file| self.count_written_bytes(file.size)).map(Some)
+        writer.finish_file(&self.shared).inspect(|(file, _)| self.count_written_bytes(file.size)).map(Some)
     }
 
     /// Returns the part of `max_bytes` for `key_bytes` of files and their merge.
@@ -120,7 +121,8 @@ impl Flusher {
             self.key_merge = Some(merge);
             return Ok(());
         }
-        let output = merge.output.finish_file(&self.shared)?;
+        let (output, filter) = merge.output.finish_file(&self.shared)?;
+        self.shared.state.write().key_filters.insert(output.file(), filter);
         self.count_written_bytes(output.size);
         let horizon_micros = self.shared.state.read().get_min_key_micros();
         self.replace_key_files(horizon_micros, merge.inputs.map(|input| input.file).into(), Some(output))

@@ -1,12 +1,11 @@
-//! Builds a Bloom filter of each key file, so that publishing an update with a new key reads almost none of them.
+//! Bounds the Bloom filters of the key files, and builds those of earlier processes' files. With them, publishing an
+//! update with a new key reads almost no file.
 
 use super::{Flusher, Step};
 use crate::StoreError;
 use crate::index::word_filter::WordFilter;
 use crate::key_file::KeyFile;
 
-/// 10.7 bits per key, for about 1.5% of false positives.
-const KEYS_PER_WORD: u64 = 6;
 /// The filters of the newest files take at most 64 MiB, which covers 50 million keys.
 const MAX_WORD_COUNT: u64 = 8 << 20;
 /// A step reads 256 KiB, for which the next sync waits.
@@ -18,16 +17,12 @@ pub struct FilterBuild {
     filter: WordFilter,
 }
 
-fn count_words(file: &KeyFile) -> u64 {
-    file.entry_count.div_ceil(KEYS_PER_WORD).max(1)
-}
-
 impl Flusher {
     /// Drops the filters that are obsolete or exceed the bound, and selects the newest file that lacks one.
     pub(super) fn select_filter_build(&mut self) {
         let (mut state, mut word_count) = (self.shared.state.write(), 0u64);
         let fits = |file: &&KeyFile| {
-            word_count = word_count.saturating_add(count_words(file));
+            word_count = word_count.saturating_add(file.count_filter_words());
             word_count <= MAX_WORD_COUNT
         };
         let files = Vec::from_iter(state.log.key_files.iter().rev().take_while(fits).cloned());
@@ -52,7 +47,9 @@ impl Flusher {
                 result => result?,
             };
             for entry in entries {
-                build.filter.insert(entry.compute_sort_key(self.shared.salt).0, count_words(&build.file) as usize);
+                build
+                    .filter
+                    .insert(entry.compute_sort_key(self.shared.salt).0, build.file.count_filter_words() as usize);
             }
         }
         if build.next_block < build.file.block_count() {

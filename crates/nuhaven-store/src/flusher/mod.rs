@@ -111,7 +111,7 @@ impl Flusher {
             is_starting: true,
             may_pass_as_torn,
             maintained_batch: 0,
-            clock: clock::Clock { written_micros, advanced_at: None },
+            clock: clock::Clock { written_micros, has_unwritten_reading: false, advanced_at: None },
             snapshot_writer: None,
             postings_build: None,
             relocation: None,

@@ -112,7 +112,8 @@ impl Flusher {
         let entries: Vec<_> = self.shared.read_stored_entries(segment.positions())?.into_iter().flatten().collect();
         let [closed_slots, visible_slots] = [StoredEntry::get_closed_slot, StoredEntry::get_visible_slot]
             .map(|get_slot| Floors::from_iter(entries.iter().filter_map(get_slot)).last_slots().collect());
-        self.sync_operations([Operation::Record(LogRecord::Prune(closed_slots, visible_slots))])?;
+        let hidden_count = entries.iter().rev().take_while(|entry| entry.get_visible_slot().is_none()).count() as u64;
+        self.sync_operations([Operation::Record(LogRecord::Prune(closed_slots, visible_slots, hidden_count))])?;
         tracing::info!(file = %segment.file(), entry_count = segment.entry_count, limit = limit_name, "pruned a segment");
         self.min_deletion_offset = 0;
         let mut damage = self.shared.damage.lock();

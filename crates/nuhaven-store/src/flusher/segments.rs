@@ -60,7 +60,10 @@ impl Flusher {
         }
         let key_file = self.write_key_file(&state)?;
         state.with_upgraded(|state| {
-            state.log.key_files.extend(key_file);
+            if let Some((file, filter)) = key_file {
+                state.key_filters.insert(file.file(), filter);
+                state.log.key_files.push(file);
+            }
             state.active_keys.clear();
         });
         let (mut run, mut postings_size) = (None, None);

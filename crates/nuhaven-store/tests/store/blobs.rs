@@ -72,6 +72,19 @@ fn blob_is_copied_after_2_s_in_an_idle_log_and_after_15_s_in_a_busy_one() {
 }
 
 #[test]
+fn latest_blobs_are_read_from_memory() {
+    let disk = MemoryFileSystem::default();
+    let (mut store, keys) = (open_store(&disk, 1), Vec::from_iter((0..300).map(|number| EntryKey { number, ..KEY })));
+    keys.iter().for_each(|&key| store.commit_records(&[Record::Blob(key, Some(&[1; 65_536]))]));
+    let resident = keys.iter().filter(|&&key| {
+        store.writer.suspend_read_retries();
+        let value = run_without_files(|| store.writer.read_blob(key));
+        store.writer.resume_read_retries().is_ok() && value.is_some()
+    });
+    assert!(resident.eq(&keys[44..]), "16 MiB hold 256 of them");
+}
+
+#[test]
 fn replaced_blob_never_falls_back_to_its_earlier_value() {
     let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
     let mut store = open_store(&disk, 1);

@@ -82,6 +82,22 @@ fn gap_over_slots_shows_only_the_updates_that_no_carrier_has_recorded() {
 }
 
 #[test]
+fn cursor_stays_valid_while_only_repeats_after_it_are_pruned() {
+    let disk = MemoryFileSystem::default();
+    let cursors = [3, 4].map(|position| write_log(&disk.take_snapshot()).0.reader.get_cursor(position));
+    drop(write_log(&disk));
+    let config = Config { max_age: std::time::Duration::from_mins(1), ..Config::new(2) };
+    TestStore::try_open(disk.clone(), config).unwrap().advance_minutes(5).unwrap();
+    let mut store = TestStore::open(&disk, 3);
+    store.deliver_messages(&create_chain(1, 0..1, 10));
+    let (reader, oldest_cursor) = (&store.reader, store.reader.get_oldest_cursor());
+    assert_eq!(oldest_cursor.position(), 5, "precondition: the log is pruned");
+    assert!(matches!(reader.parse_cursor(&cursors[0].to_string()), Err(ReadError::Pruned { .. })));
+    assert_eq!(reader.parse_cursor(&cursors[1].to_string()).unwrap(), oldest_cursor);
+    assert_eq!(reader.read_entries(cursors[1], ReadOptions::default()).unwrap().len(), 1);
+}
+
+#[test]
 fn origin_of_the_last_carrier_outlives_pruning() {
     let disk = MemoryFileSystem::default();
     let (store, originals, carriers) = write_log(&disk);

@@ -86,7 +86,7 @@ fn retention_keeps_files_of_open_messages_and_copies_others_in_small_steps() {
 }
 
 #[test]
-fn start_with_many_open_messages_reads_only_those_without_a_vote() {
+fn start_with_many_open_messages_lists_them_without_their_headers() {
     let (disk, template) = (MemoryFileSystem::default(), create_message(create_slot(0, 0), 0, Vec::new()));
     let mut store = TestStore::try_open(disk.clone(), Config::new(1)).unwrap();
     for number in 1..=65_536u32 {
@@ -100,7 +100,8 @@ fn start_with_many_open_messages_reads_only_those_without_a_vote() {
     }
     store.commit_records(&[Record::Message(&template)]);
     let mut store = TestStore::open(&disk, 2);
-    assert_eq!((store.recovered.votes.len(), store.recovered.messages), (65_536, vec![template.header().clone()]));
+    let recovered = &store.recovered;
+    assert_eq!((recovered.votes.len(), recovered.unread_messages.len(), recovered.messages.len()), (65_536, 65_537, 0));
     assert!(store.writer.read_message(store.recovered.votes[0].0).is_some());
 }
 

@@ -174,7 +174,7 @@ fn save_keys(store: &mut TestStore, disk: &MemoryFileSystem, minutes: std::ops::
 
 /// Asserts that `store` finds each key of [`save_keys`] since its horizon, and returns the number of those minutes.
 fn count_recognized_minutes(store: &mut TestStore, end_minute: u32) -> u32 {
-    let horizon_micros = store.writer.get_key_horizon_micros();
+    let horizon_micros = store.writer.get_key_horizon_micros(0);
     let minutes = (0..end_minute).filter(|minute| u64::from(minute + 1) * 60_000_000 >= horizon_micros);
     for key in
         minutes.clone().flat_map(|minute| minute * KEYS_PER_MINUTE..(minute + 1) * KEYS_PER_MINUTE).map(create_key)
@@ -190,7 +190,7 @@ fn oldest_keys_expire_early_once_their_share_is_full() {
     let disk = MemoryFileSystem::default();
     let mut store = open_store(&disk, 1);
     save_keys(&mut store, &disk, 0..10);
-    assert_eq!(store.writer.get_key_horizon_micros(), 0);
+    assert_eq!(store.writer.get_key_horizon_micros(0), 0);
     save_keys(&mut store, &disk, 10..30);
     for minute in (30..300).step_by(9) {
         save_keys(&mut store, &disk, minute..minute + 9);
@@ -239,7 +239,7 @@ fn horizon_covers_the_keys_that_a_power_loss_a_changed_limit_or_a_deleted_file_r
 }
 
 #[test]
-fn wrong_wall_clock_leaves_no_trace_in_the_horizon() {
+fn distant_reading_of_the_wall_clock_leaves_no_trace_in_the_horizon() {
     for wrong_micros in [0, 1 << 60] {
         let disk = MemoryFileSystem::default();
         let mut store = open_store(&disk, 1);
@@ -254,16 +254,44 @@ fn wrong_wall_clock_leaves_no_trace_in_the_horizon() {
 #[test]
 fn new_key_reads_almost_no_file_once_maintenance_has_built_the_filters() {
     let disk = MemoryFileSystem::default().with_read_time(Duration::from_secs(1));
-    save_keys(&mut open_store(&disk, 1), &disk, 0..25);
-    let mut store = open_store(&disk, 2);
     let count_reads = |store: &mut TestStore| {
         let start_time = disk.read_clock();
         assert!((10_000..11_000).all(|number| store.writer.find_saved_key(create_key_hash(number)).is_none()));
         (disk.read_clock() - start_time).as_secs()
     };
+    let mut store = open_store(&disk, 1);
+    store.commit_records(&Vec::from_iter((0..2000).map(|number| Record::SavedKey(create_key(number + 20_000)))));
+    assert!(count_key_files(&disk) == 3 && count_reads(&mut store) < 120, "a new file has its filter at once");
+    disk.remove_all_files();
+    save_keys(&mut open_store(&disk, 1), &disk, 0..25);
+    let mut store = open_store(&disk, 2);
     let unfiltered_count = count_reads(&mut store);
     store.advance_minutes(20).unwrap();
     let read_count = count_reads(&mut store);
     assert!(unfiltered_count > 3000 && read_count < unfiltered_count / 25, "{read_count} of {unfiltered_count} reads");
     assert_eq!(count_recognized_minutes(&mut store, 25), 25);
+}
+
+#[test]
+fn step_of_the_wall_clock_back_keeps_earlier_attempts_below_the_horizon() {
+    const START_MICROS: u64 = 1 << 50;
+    for (step_micros, is_restarted) in
+        [(3_600_000_000, false), (3_600_000_000, true), (START_MICROS, false), (START_MICROS, true)]
+    {
+        let (disk, key) = (MemoryFileSystem::default(), create_key(0));
+        let config = Config { max_age: Duration::from_mins(10), ..Config::new(1) };
+        let mut store = TestStore::try_open(disk.clone(), config.clone()).unwrap();
+        store.now.unix_micros = START_MICROS;
+        store.flusher.advance_clock(store.now);
+        store.commit_records(&[Record::SavedKey(key)]);
+        store.advance_minutes(5).unwrap();
+        let now = store.now;
+        if is_restarted {
+            store = TestStore::try_open(disk, config).unwrap();
+        }
+        store.now.unix_micros = now.unix_micros - step_micros;
+        store.advance_minutes(15).unwrap();
+        assert_eq!(store.writer.find_saved_key(key.key_hash), None, "precondition: the key expires after the step");
+        assert!(store.writer.get_key_horizon_micros(START_MICROS) > START_MICROS, "step_micros {step_micros}");
+    }
 }

@@ -1,0 +1,73 @@
+//! The time since which no saved key has expired, on the log's clock and on the wall clock.
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::State;
+
+/// A horizon from before a step of the wall clock refuses only the attempts of this period before it. Otherwise a clock
+/// that once read a distant year would refuse every later retry.
+const MAX_STEP_COVERAGE_MICROS: u64 = 24 * 3600 * 1_000_000;
+
+/// The wall clock and the log's clock are not read at the same instant, so a smaller difference is no step.
+const MIN_STEP_MICROS: u64 = 1_000_000;
+
+/// What is recorded with each reading of the log's clock.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WallClock {
+    unix_micros: u64,
+    /// Both clocks just before the wall clock was last set back. It dates the keys from before that.
+    last_step: Option<Reading>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Reading {
+    clock_micros: u64,
+    unix_micros: u64,
+}
+
+impl Reading {
+    /// Counts back by the log's clock, which omits the time between processes. The result is therefore never too early.
+    fn date_earlier_time(self, clock_micros: u64) -> u64 {
+        self.unix_micros
+            .saturating_sub(self.clock_micros.saturating_sub(clock_micros))
+            .saturating_add((clock_micros > self.clock_micros).into())
+    }
+}
+
+impl State {
+    /// Returns the lowest [`crate::key_file::KeyEntry::saved_at_micros`] that is within the age limit.
+    pub fn get_min_key_micros(&self) -> u64 {
+        self.log.clock_micros.saturating_sub(self.max_age_micros)
+    }
+
+    /// See [`nuhaven_proto::storage::Storage::get_key_horizon_micros`].
+    pub fn get_key_horizon_micros(&self, first_attempt_micros: u64) -> u64 {
+        let (horizon, WallClock { unix_micros, last_step }) = (self.get_log_horizon(), self.log.wall_clock);
+        if horizon == 0 {
+            return 0;
+        }
+        let present = Reading { clock_micros: self.log.clock_micros, unix_micros };
+        let earlier = last_step.map(|reading| reading.date_earlier_time(horizon));
+        let earlier = earlier.filter(|micros| micros.saturating_sub(first_attempt_micros) <= MAX_STEP_COVERAGE_MICROS);
+        present.date_earlier_time(horizon).max(earlier.unwrap_or(0))
+    }
+
+    /// Sets the wall clock after the log's clock has advanced by `elapsed_micros`.
+    pub fn set_wall_clock(&mut self, elapsed_micros: u64, unix_micros: u64) {
+        let (clock_micros, horizon) = (self.log.clock_micros, self.get_log_horizon());
+        let WallClock { unix_micros: previous_micros, last_step } = &mut self.log.wall_clock;
+        let expected_micros = std::mem::replace(previous_micros, unix_micros).saturating_add(elapsed_micros);
+        if expected_micros.saturating_sub(unix_micros) >= MIN_STEP_MICROS {
+            // Keys from before an earlier step may be left, and then its higher readings date all of them.
+            let earlier = last_step.filter(|reading| reading.clock_micros >= horizon);
+            let continued = earlier
+                .map(|reading| reading.unix_micros.saturating_add(clock_micros.saturating_sub(reading.clock_micros)));
+            *last_step = Some(Reading { clock_micros, unix_micros: expected_micros.max(continued.unwrap_or(0)) });
+        }
+    }
+
+    /// Returns the horizon on the log's clock, or 0 if no key has expired.
+    fn get_log_horizon(&self) -> u64 {
+        self.log.key_horizon_micros.max(self.get_min_key_micros())
+    }
+}
