@@ -28,6 +28,8 @@ pub const LEGACY_ENTRIES_PER_BLOCK: u64 = 39;
 
 /// A filter has 10.7 bits per key, for about 1.5% of false positives.
 const KEYS_PER_FILTER_WORD: u64 = 6;
+/// Most files are small. Their filters get a word for each key, up to 512 KiB, for about 0.01% of false positives.
+const MAX_SPARSE_WORD_COUNT: u64 = 1 << 16;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct KeyEntry {
@@ -71,7 +73,7 @@ impl KeyFile {
     }
 
     pub fn count_filter_words(&self) -> u64 {
-        self.entry_count.div_ceil(KEYS_PER_FILTER_WORD).max(1)
+        self.entry_count.div_ceil(KEYS_PER_FILTER_WORD).max(self.entry_count.clamp(1, MAX_SPARSE_WORD_COUNT))
     }
 
     pub fn block_count(&self) -> u64 {
