@@ -44,3 +44,7 @@ Any copy is a record if the whole segment is unreadable. No fix is possible ther
 
 Two testers of this fix (model-labelled) made one old segment unreadable for good. The node pruned nothing more, grew to four times its limit and reported no problem.
 An outage now needs the newest other segment to be unreadable too, so a single bad file counts as lost, like a bad sector: `one_unreadable_segment_does_not_stop_pruning`.
+
+## Closed
+
+An update has one id, and a chain's recorded end is in every checkpoint, so pruning needs no header. See [log format 6](log-format-6.md). The expected failures went with the mechanism.

@@ -1,4 +1,4 @@
-# N27 (partly open): lowering the size limit pruned the whole history
+# N27: lowering the size limit pruned the whole history
 
 **Found by** a tester of the order fixes (model-labelled), on real processes. Log format 5 caused the part that is fixed.
 
@@ -24,3 +24,8 @@ Files are deleted whole, so a log that keeps a delivery of a file larger than th
 **Six segments are not always enough.** Another tester (model-labelled) lowered 48 MiB to 18, which is six of the old segments, and kept nothing. That data was not traced.
 On an in-memory disk, the same change kept part of the history in all 36 cases with up to 3 MB of undelivered messages, and nothing in 5 of 12 with 5 MB, which retention cannot remove.
 `known_issue_n27_limit_of_six_old_segments_prunes_every_delivery_beside_undelivered_messages` is one of those.
+
+## Closed
+
+The old segment now stays in the [working space](working-space.md) until later ones have replaced its history. On a disk without room it is still pruned, as the remedy for a full disk requires.
+Test: `lowered_limit_keeps_the_newest_history_whatever_the_size_of_the_old_segments`, in place of both expected failures.

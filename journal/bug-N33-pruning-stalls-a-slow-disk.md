@@ -1,4 +1,4 @@
-# N33 (partly fixed): pruning one segment stopped all deliveries on a slow disk
+# N33: pruning one segment stopped all deliveries on a slow disk
 
 **Found by** a tester of the operator's tools (model-labelled), on real processes. The fix of [U7](bug-U7-update-identity.md) caused it, so release 0.5.0 has it.
 
@@ -19,3 +19,7 @@ The simulator and the store's tests run maintenance at intervals, so they now fi
 **Still open.** If a node reaches its size limit before the scan ends, because it starts at that limit or writes two segments in that time, the syncs wait for the remaining reads.
 With 5 ms per read, a limit of 64 MiB and a burst of 6,000 messages, the lag was still 10.4 s. That disk reads fewer headers per second than arrive, so only a table with the digests would avoid it.
 `known_issue_n33_writes_that_overtake_the_scan_wait_for_its_remaining_reads` shows it.
+
+## Closed
+
+[Log format 6](log-format-6.md) remembers no pruned update, so pruning reads only a segment's table. Test: `pruning_reads_no_message`, in place of the expected failure.

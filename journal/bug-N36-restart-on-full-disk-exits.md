@@ -1,4 +1,4 @@
-# N36 (partly open): A restart on a full disk exited instead of serving reads
+# N36: A restart on a full disk exited instead of serving reads
 
 A tester of the storage layer saw it once, with exhausted inodes (model-labelled).
 
@@ -31,3 +31,8 @@ The docs said without that condition that such a directory opens and that a full
 `known_issue_n36_start_that_migrates_the_log_fails_on_a_full_disk` and `known_issue_n36_start_that_rebuilds_an_index_fails_on_a_full_disk` show it.
 
 A start with a lowered limit writes too, but first releases `space.reserve`. In 80 starts with a new limit on an in-memory disk without a free byte, none failed, so that case has no test. Exhausted inodes were not tried.
+
+## Closed
+
+Such a start now continues as after a failed write. A segment without a run gets an empty one, which makes a lookup scan it as it does for a damaged run; the objection above had overlooked that path.
+Tests: `start_that_must_migrate_the_log_serves_reads_on_a_full_disk` and `start_that_must_rebuild_an_index_serves_reads_on_a_full_disk`.

@@ -1,0 +1,34 @@
+# Keys expire early, and the node knows since when it has them all
+
+## Problem
+
+Once idempotency keys filled 3/8 of the size limit, every update got 429 for 30 days. With 16 MiB that took about 30,000 updates, and by calculation 10 hours at 1,000/s with the defaults.
+The oldest key file is now deleted instead. A retry with an unknown key is then safe only if its first attempt is later than every expired key.
+
+## Dating the horizon
+
+Keys expire on the log's clock, which counts running time. A client states wall clock time.
+
+| Option | Result |
+|---|---|
+| The highest timestamp of an expired key | Not built. A clock that read 1970 gives a horizon that is too early, and one that read 2099 refuses all later retries. Key files of formats 3 and 4 have no timestamps. |
+| The present time less the running time that the keys cover | Built first. I took it for safe, because it trusts only the present clock. It is not: the client's time is from before the step. Two fault schedules and a scripted case set the clock back and got a second update. |
+| The highest horizon so far | Not built. It refuses retries for good after one reading of 2099, and misses the keys that expire after the step. |
+| The second option, and the reading before the last step back | Chosen. That reading dates the earlier keys. It applies to attempts up to a day before the horizon that it gives, so a distant excursion refuses nothing. |
+
+An outage moves the horizon later by its duration, which costs an explicit error and never a repeat. After a step back of over a day, a retry whose key expired over a day earlier can still be a second update.
+
+## Finding a key
+
+Only senders read keys now, so the index of all deliveries no longer shows that a key is new. Each publish then read a block of every key file on the engine thread. A simulation with 140 updates counts such reads.
+
+| Change | Blocking reads in that simulation |
+|---|---|
+| A Bloom filter of each file, built by maintenance | 84, because a new file had none yet, and 20 for payloads |
+| The filter is built with the file, and the latest payloads stay in memory | 1, a false positive |
+| Small files get 64 bits per key instead of 10.7 | 0 |
+
+Capping the keys at what the page cache holds was rejected, because an upgrade would drop keys that release 0.6.0 had promised to keep.
+
+The store's benchmark saved 3 million keys under a limit of 1 GiB, twice their share, at 28,400 per second. The engine thread took 4.7 µs per message with the lookup, and the directory ended at 902 MiB with 508,000 records.
+That is one run on 32 shared cores at a load average of 57; `docs/storage.md` has the options.
