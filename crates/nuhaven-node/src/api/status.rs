@@ -124,6 +124,7 @@ fn describe_status(api: &Api, snapshot: &Snapshot) -> Status {
         state: snapshot.heartbeat.state,
         mode: match engine.mode {
             _ if snapshot.heartbeat.state == NodeState::CutOff => NodeMode::Disconnected,
+            _ if snapshot.heartbeat.state == NodeState::Recovering => NodeMode::Recovering,
             Mode::Recovering => NodeMode::Recovering,
             Mode::Voting => NodeMode::Voting,
             Mode::Following => NodeMode::Following,

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::huge_pages::HugePageSwitch;
 use super::problems::{self, ProblemLog};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
-use super::{Clock, Job, MAX_FINISHED_LOOKUPS, Shared};
+use super::{Clock, Job, MAX_FINISHED_LOOKUPS, STALL_TIMEOUT, Shared};
 use crate::publishing::{PublishOutcome, PublishRequests};
 
 /// Keeps a burst of client requests from delaying peer traffic.
@@ -36,6 +36,8 @@ pub struct EventLoop {
     huge_pages: HugePageSwitch,
     problem_log: ProblemLog,
     next_heartbeat_refresh: Duration,
+    /// Set at the end of the recovery.
+    fence_deadline: Option<Duration>,
 }
 
 /// The input of the status document and of the metrics.
@@ -86,6 +88,7 @@ impl EventLoop {
             huge_pages: HugePageSwitch::default(),
             problem_log: ProblemLog::default(),
             next_heartbeat_refresh: Duration::ZERO,
+            fence_deadline: None,
         }
     }
 
@@ -122,9 +125,17 @@ impl EventLoop {
         match self.engine().state() {
             _ if self.shared.storage_failure.get().is_some() => NodeState::CutOff,
             engine::NodeState::Recovering => NodeState::Recovering,
+            engine::NodeState::Ready if self.is_awaiting_fence() => NodeState::Recovering,
             engine::NodeState::Ready => NodeState::Ready,
             engine::NodeState::CutOff => NodeState::CutOff,
         }
+    }
+
+    /// Clients expect that a node which was ready signs their updates even if it is cut off next, and that takes a fence.
+    /// The wait is bounded, because a node delivers without one, and a large federation spreads its fences over a minute.
+    fn is_awaiting_fence(&mut self) -> bool {
+        let deadline = *self.fence_deadline.get_or_insert(self.now.monotonic + STALL_TIMEOUT);
+        self.now.monotonic < deadline && !self.engine().is_history_known() && self.engine().get_send_error().is_none()
     }
 
     pub(super) fn refresh_snapshot(&mut self) {

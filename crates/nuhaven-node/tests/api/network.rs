@@ -59,14 +59,12 @@ impl Network {
         network
     }
 
-    /// Returns when every node is ready and can sign.
+    /// Returns when every node is ready.
     pub fn start_stopped_nodes(&mut self) {
         self.nodes.iter_mut().filter(|node| node.running.is_none()).for_each(Node::start);
         for node in &self.nodes {
             node.wait_for_status("/readyz", 200);
         }
-        // This request waits for the fence, after which a node signs even if its peers stop.
-        self.nodes.iter().for_each(|node| drop(node.get("/v1/outbox?limit=0").send().unwrap()));
     }
 
     /// Returns the encoded successor of the first roster.

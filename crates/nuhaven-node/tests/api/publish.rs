@@ -130,6 +130,18 @@ fn pending_message_survives_a_restart_and_is_delivered_once() {
 }
 
 #[test]
+fn node_that_was_ready_signs_after_its_peers_have_stopped() {
+    for _ in 0..5 {
+        let mut network = Network::create(6, |_| {});
+        network.nodes.iter_mut().for_each(Node::start);
+        network.nodes[0].wait_for_status("/readyz", 200);
+        network.nodes[1..].iter_mut().for_each(Node::stop);
+        let receipt: Receipt = network.nodes[0].post("/v1/messages?timeout_ms=0").body("closed").expect_json(202);
+        assert_eq!((receipt.state, receipt.provisional), (MessageState::Pending, false));
+    }
+}
+
+#[test]
 fn shutdown_answers_a_waiting_publish() {
     let mut network = Network::start(2, |_| {});
     network.nodes[1].stop();
