@@ -87,7 +87,7 @@ fn new_members_record_a_gap_for_pruned_history_and_get_the_retained_updates() {
         assert_eq!(run.list_gaps(node).len(), pruned.len(), "node {node}");
         assert!(run.is_ready(node), "node {node}");
     }
-    run.finish(&[4]);
+    run.finish(&[]);
 }
 
 /// Grows a federation of 3 founders to 15 members, which deliver `payload` in one slot of node 0, and starts a 16th.

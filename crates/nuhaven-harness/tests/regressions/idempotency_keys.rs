@@ -247,7 +247,7 @@ fn check_stranded_key_reuse(apply_fault: fn(&mut Run)) {
         run.pass_all_packets();
         run.run_for(60_000);
         (0..9).for_each(|node| assert_eq!(run.list_updates(node), expected, "node {node}"));
-        run.finish(&[2, 3, 4]);
+        run.finish(&[2, 3]);
     });
 }
 

@@ -116,7 +116,7 @@ fn lost_chain_that_arrives_after_its_retries_are_pruned_is_not_delivered() {
         send_messages(&mut run, &lost);
         let expected = [&delivered[..], &[publications[0], saved, publications[1], save_update(&mut run)]].concat();
         run.assert_publications(0..10, &expected);
-        run.finish(&[4]);
+        run.finish(&[]);
     });
 }
 

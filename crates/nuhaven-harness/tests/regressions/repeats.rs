@@ -80,10 +80,7 @@ fn assert_records(mut run: Run, originals: &[Message]) {
         assert_eq!(run.list_updates(node), list_references(originals), "node {node}");
         run.assert_no_marks(node);
     }
-    // The oracle counts any pruning across a roster change as a possible gap over carriers.
-    let is_pruning = !run.is_retained(OBSERVER, originals[0].header().id());
-    let has_roster_change = run.simulation.roster().roster().version > 1;
-    run.finish(if is_pruning && has_roster_change { &[4] } else { &[] });
+    run.finish(&[]);
 }
 
 #[test]

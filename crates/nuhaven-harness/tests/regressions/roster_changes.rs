@@ -100,7 +100,7 @@ fn sender_that_returns_to_a_new_roster_does_not_repeat_updates_that_the_others_h
         publications.retain(|index| [closed, open, later].contains(index));
         assert_eq!(publications, [closed, open, later]);
         run.assert_saved(1, &publications);
-        run.finish(&[4]);
+        run.finish(&[]);
     });
 }
 
@@ -136,7 +136,7 @@ fn roster_changes_during_a_backlog_refuse_no_later_update() {
     run.run_for(TOTALITY_MS);
     run.assert_publications(1..5, &expected);
     run.assert_saved(1, &expected);
-    assert_eq!(run.finish(&[4]).history_counters.get("renumbered_records"), 0);
+    assert_eq!(run.finish(&[]).history_counters.get("renumbered_records"), 0);
 }
 
 #[test]

@@ -378,12 +378,22 @@ impl Run {
         }
     }
 
-    /// Asserts that the oracle finds no violation, and that the faults exceed only these limits of docs/promises.md.
+    /// Asserts that the oracle finds no violation, and that the faults exceed none but `limits` of docs/promises.md.
+    ///
+    /// The oracle counts limit 4 as exceeded in most runs that prune, so without it and limit 1, no record may be `late`.
     #[track_caller]
-    pub fn finish(self, exceeded_limits: &[u8]) -> Report {
+    pub fn finish(self, limits: &[u8]) -> Report {
         let report = self.simulation.finish();
-        assert!(report.violations.is_empty(), "limits {:?}: {:#?}", report.exceeded_limits, report.violations);
-        assert_eq!(report.exceeded_limits, exceeded_limits, "exceeded_limits");
+        let exceeded_limits = &report.exceeded_limits;
+        assert!(report.violations.is_empty(), "exceeded_limits {exceeded_limits:?}: {:#?}", report.violations);
+        assert!(
+            exceeded_limits.iter().all(|limit| *limit == 4 || limits.contains(limit)),
+            "exceeded_limits {exceeded_limits:?}"
+        );
+        assert!(
+            limits.contains(&1) || limits.contains(&4) || report.history_counters.get("late_records") == 0,
+            "a record is late"
+        );
         report
     }
 

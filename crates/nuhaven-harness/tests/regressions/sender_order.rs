@@ -85,7 +85,7 @@ fn pending_updates_of_a_depleted_roster_are_delivered_once() {
     run.apply_operations(&[Restart], &[RETURNING]);
     run.run_for(2 * TOTALITY_MS);
     run.assert_publications(0..=RETURNING, &[0, 1]);
-    run.finish(&[4]);
+    run.finish(&[]);
 }
 
 /// [`SENDER`] publishes two messages, restarts, and publishes two more. Node 0 receives all but the `missed` ones,
@@ -154,7 +154,7 @@ fn updates_that_follow_gaps_in_two_chains_keep_their_order_despite_a_clock_step(
     run.run_for(4 * TOTALITY_MS);
     run.assert_no_marks(0);
     assert!(run.list_publications(0).ends_with(&published[2..]) && run.list_publications(0).is_sorted());
-    run.finish(&[4]);
+    run.finish(&[]);
 }
 
 /// The sender prunes its carried updates after 60 s, restarts, and signs the next one just before a roster change.
@@ -175,7 +175,7 @@ fn new_update_follows_all_saved_ones_after_they_are_pruned() {
         run.change_roster(SENDER);
         run.run_for(TOTALITY_MS);
         run.assert_publications(0..10, &expected);
-        run.finish(&[4]);
+        run.finish(&[]);
     });
 }
 
@@ -201,7 +201,7 @@ fn new_update_follows_all_saved_ones_that_are_pruned_during_a_recovery() {
         run.pass_all_packets();
         run.run_until(120_000 + TOTALITY_MS);
         run.assert_publications(2..10, &expected);
-        run.finish(&[4]);
+        run.finish(&[]);
     });
 }
 

@@ -234,6 +234,6 @@ fn carriers_spread_after_the_records_of_their_updates_are_pruned() {
         for node in 0..10 {
             assert_eq!(list_replies(&run, node), Vec::from_iter(0..PRUNED_REPLY_COUNT), "node {node}");
         }
-        run.finish(&[2, 4]);
+        run.finish(&[2]);
     });
 }

@@ -246,14 +246,6 @@ fn recover_with_one_holder(saved_count: u64, offline_nodes: &[usize], change_ros
     run
 }
 
-#[track_caller]
-fn assert_order_after_restart(mut run: Run, offline_nodes: &[usize], update_count: u32) {
-    run.apply_operations(&[Restart], offline_nodes);
-    run.run_for(2 * TOTALITY_MS);
-    run.assert_publications(0..7, &Vec::from_iter(0..update_count));
-    run.finish(&[1, 2]);
-}
-
 #[test]
 fn next_update_follows_saved_ones_that_one_member_holds_after_a_disk_loss_and_a_roster_change() {
     let holders = [(1, &[4][..]), (4, &[4]), (1, &[3, 4]), (4, &[3, 4])];
@@ -271,31 +263,39 @@ fn next_update_follows_saved_ones_that_one_member_holds_after_a_disk_loss_and_a_
             }
             run.run_for(6 * TOTALITY_MS);
             assert!(run.is_ready(SENDER));
-            assert_order_after_restart(run, offline_nodes, saved_count as u32 + 1);
+            run.apply_operations(&[Restart], offline_nodes);
+            run.run_for(2 * TOTALITY_MS);
+            run.assert_publications(0..7, &Vec::from_iter(0..=saved_count as u32));
+            run.finish(&[1, 2]);
         },
     );
 }
 
-#[test]
-fn next_update_follows_a_saved_one_that_its_only_reachable_holder_serves_after_the_recovery() {
-    let run = recover_with_one_holder(1, &[4], |run| {
-        run.change_roster(0);
-        run.drop_packets(&Vec::from_iter(0..7), |packet| packet.class == Class::Pull);
-        run.run_for(TOTALITY_MS);
-        run.pass_all_packets();
-    });
-    assert_order_after_restart(run, &[4], 2);
-}
-
-/// The sender cannot tell its lost update from one that was signed with a stolen key.
-#[test]
-fn new_key_does_not_wait_for_an_update_that_one_member_holds_and_that_is_marked_late() {
-    let mut run = recover_with_one_holder(1, &[4], |run| run.rotate_key(SENDER));
+/// Restarts the second holder, after which publication 0 must follow publication 1 with the mark `late`.
+#[track_caller]
+fn assert_saved_update_is_late(mut run: Run) {
     run.assert_publications([5], &[1]);
     run.apply_operations(&[Restart], &[4]);
     run.run_for(2 * TOTALITY_MS);
     assert!(run.get_publication(5, 0).notes.is_late);
     run.finish(&[1, 2]);
+}
+
+/// Three of seven members lose their disks, so the fence needs no witness. It cannot tell the holder from a liar.
+#[test]
+fn saved_update_is_marked_late_if_its_only_reachable_holder_does_not_serve_it_during_the_fence() {
+    assert_saved_update_is_late(recover_with_one_holder(1, &[4], |run| {
+        run.change_roster(0);
+        run.drop_packets(&Vec::from_iter(0..7), |packet| packet.class == Class::Pull);
+        run.run_for(TOTALITY_MS);
+        run.pass_all_packets();
+    }));
+}
+
+/// The sender cannot tell its lost update from one that was signed with a stolen key.
+#[test]
+fn saved_update_that_one_member_holds_is_marked_late_after_a_key_rotation() {
+    assert_saved_update_is_late(recover_with_one_holder(1, &[4], |run| run.rotate_key(SENDER)));
 }
 
 /// Nodes 2 to 4 vote for an update without its payload. Then [`SENDER`] loses its disk, and all holders are revoked.

@@ -1,5 +1,6 @@
 //! Tests of the engine and the log on the simulated network.
 
+mod attacks_with_faults;
 mod bounds;
 mod budget;
 mod byzantine;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot};
 use nuhaven_harness::scenario::format_content_type;
 use nuhaven_harness::simulator::Action;
+use nuhaven_proto::engine::{FailureCause, UpdateState};
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
 
@@ -104,6 +105,7 @@ fn node_does_not_sign_a_slot_that_a_forged_message_occupies() {
 fn forged_message_next_to_pending_ones_is_not_carried() {
     for operations in [&[][..], &[Kill, Restart]] {
         let mut attack = start_without_votes(1000);
+        attack.wait_for_votes();
         let forged = sign_with_stolen_key(&attack, get_next_term);
         attack.offer_message(&forged, [OWNER]);
         assert_eq!(attack.count_votes(&forged), [1, 0, 0]);
@@ -152,7 +154,7 @@ fn displace_pending_messages(key_hashes: [KeyHash; 2]) -> Attack {
     attack
 }
 
-/// The client retries only its even publications after a restart, so the odd ones depend on the node alone.
+/// The client publishes each failed update again.
 fn assert_rotation_delivers_displaced_messages_once(mut attack: Attack) {
     attack.simulation.apply_action(&Action::RotateKey { node: OWNER });
     attack.simulation.apply_action(&Action::SpreadRoster);
@@ -168,18 +170,23 @@ fn assert_rotation_delivers_displaced_messages_once(mut attack: Attack) {
 }
 
 #[test]
-fn displaced_messages_stay_pending_until_a_new_key_carries_them() {
+fn displaced_updates_fail_durably_and_can_be_published_with_a_new_key() {
     let mut attack = displace_pending_messages([KeyHash([1; 16]), KeyHash([2; 16])]);
+    let displaced = 1..=PENDING_COUNT as u32;
+    displaced.clone().for_each(|publication| attack.simulation.cancel_publication(publication));
     for operations in [&[][..], &[Kill, Restart]] {
         apply_operations(&mut attack, operations);
         assert_eq!(attack.simulation.list_deliveries(OWNER).len(), 3);
-        assert_eq!(attack.simulation.get_engine(OWNER).get_status().outbox_messages, PENDING_COUNT);
+        let states = attack.simulation.get_engine(OWNER).list_outbox().into_iter().map(|entry| entry.status.state);
+        assert_eq!(Vec::from_iter(states), [UpdateState::Failed(FailureCause::Overtaken); PENDING_COUNT]);
     }
+    attack.simulation.apply_action(&Action::Trace(Kill, vec![OWNER]));
+    displaced.for_each(|publication| attack.simulation.repeat_publication(publication));
     assert_rotation_delivers_displaced_messages_once(attack);
 }
 
 #[test]
-fn messages_displaced_during_recovery_are_carried() {
+fn updates_displaced_during_a_recovery_are_published_with_a_new_key() {
     assert_rotation_delivers_displaced_messages_once(displace_pending_messages([KeyHash([1; 16]), KeyHash([2; 16])]));
 }
 
