@@ -124,6 +124,7 @@ impl Node {
             options.retention_bytes_by_node.get(&self.member.index()).copied().or(scenario.arguments.retention_bytes);
         let config = Config {
             max_bytes: retention_bytes.unwrap_or(defaults.max_bytes),
+            working_bytes: options.working_space_bytes.unwrap_or(defaults.working_bytes),
             max_age: max_age.unwrap_or(defaults.max_age),
             segment_size: options.segment_size.unwrap_or(defaults.segment_size),
             ..defaults

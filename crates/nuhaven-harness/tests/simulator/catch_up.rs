@@ -9,6 +9,14 @@ use nuhaven_proto::engine::NodeState;
 
 use crate::support::{HONEST, Script, SimulationExt, parse_scenario};
 
+/// A node refuses a link to a message that it has pruned, so this keeps only the links of at most `max_age`.
+fn remove_old_links(scenario: &mut Scenario, max_age: Duration) {
+    let times = Vec::from_iter(scenario.publications.iter().map(|item| item.at));
+    for item in &mut scenario.publications {
+        item.links.retain(|&link| item.at <= times[link as usize] + max_age);
+    }
+}
+
 /// One of 20 nodes crashes at 2 s.
 fn create_scenario(options: &str) -> Scenario {
     parse_scenario(&format!("--nodes 20 --byzantine 0.2 --faults crash --fault-at 2 {options}"))
@@ -25,8 +33,8 @@ fn connected_client_reads_every_delivery_of_a_backlog_as_large_as_the_log() {
 }
 
 #[test]
-fn catch_up_of_one_sender_stays_within_the_size_limit() {
-    const MAX_BYTES: u64 = 16 << 20;
+fn catch_up_of_one_sender_stays_within_the_size_limit_and_the_working_space() {
+    const MAX_BYTES: u64 = 8 << 20;
     let mut arguments = parse_scenario("--nodes 5 --rate 200 --payload-size 20000 --duration 25").arguments;
     arguments.network = Network::Lan;
     let mut scenario = Scenario::new(&arguments).unwrap();
@@ -48,21 +56,24 @@ fn catch_up_of_one_sender_stays_within_the_size_limit() {
     };
     let peak_bytes = (30_000..35_000).map(measure_usage).max().unwrap();
     let [expected_count, actual_count] = [sender, node].map(|node| simulation.list_deliveries(node).len() as u64);
-    assert!(expected_count * 20_000 > MAX_BYTES, "precondition: expected_count {expected_count}");
+    assert!(expected_count * 20_000 > 2 * MAX_BYTES, "precondition: expected_count {expected_count}");
     assert_eq!(actual_count, expected_count);
-    assert!(peak_bytes <= MAX_BYTES, "peak_bytes {peak_bytes}");
+    assert!(peak_bytes <= 2 * MAX_BYTES, "peak_bytes {peak_bytes}");
 }
 
 #[test]
 fn backlog_is_fetched_under_load_with_a_small_log() {
-    for workload in [
-        "--nodes 64 --retention-bytes 64000000",
-        "--nodes 30 --payload-size 65536 --rate 120 --retention-bytes 64000000",
-    ] {
+    for workload in ["--nodes 64", "--nodes 30 --payload-size 65536 --rate 120"] {
         let faults = "--faults crash --fault-fraction 0.001 --fault-at 1";
-        let scenario = parse_scenario(&format!("{workload} {faults} --duration 10"));
+        let mut scenario = parse_scenario(&format!("{workload} {faults} --duration 10"));
         let node = scenario.faults[0].nodes[0];
-        let mut simulation = Simulation::new(scenario, Options { full_quorums: true, ..Options::default() }).unwrap();
+        // It prunes the messages that its replies cite while they wait.
+        scenario.publications.iter_mut().filter(|item| item.node == node).for_each(|item| item.links.clear());
+        let mut simulation = Simulation::new(
+            scenario,
+            Options { full_quorums: true, retention_bytes_by_node: [(node, 64_000_000)].into(), ..Options::default() },
+        )
+        .unwrap();
         simulation.run_until_ms(12_000);
         assert_eq!(simulation.get_engine(node).get_status().backlog_messages, 0, "{workload}");
         simulation.assert_all_delivered();
@@ -229,7 +240,8 @@ fn known_issue_m12_backlog_that_fits_the_link_in_five_seconds_takes_longer() {
 /// Wipes a node with 8 MiB when only three of nine others retain its backlog of about 38 MB. Returns that node, and
 /// the number of messages in the backlog.
 fn wipe_behind_pruned_backlog(working_space_bytes: Option<u64>) -> (Simulation, usize, u64) {
-    let scenario = parse_scenario("--nodes 10 --rate 300 --duration 45");
+    let mut scenario = parse_scenario("--nodes 10 --rate 300 --duration 45");
+    remove_old_links(&mut scenario, Duration::from_secs(2));
     let count_publications = |node| scenario.publications.iter().filter(|item| item.node == node).count();
     let node = (0..10).min_by_key(|&node| count_publications(node)).unwrap();
     let backlog_count = scenario.publications.partition_point(|item| item.at < Duration::from_secs(29)) as u64;
@@ -287,7 +299,8 @@ fn small_size_limit_does_not_slow_a_catch_up() {
 
 #[test]
 fn catch_up_of_many_senders_stays_within_the_size_limit_and_the_working_space() {
-    let (mut simulation, node, backlog_count) = wipe_behind_pruned_backlog(None);
+    const WORKING_BYTES: u64 = 32 << 20;
+    let (mut simulation, node, backlog_count) = wipe_behind_pruned_backlog(Some(WORKING_BYTES));
     let measure_usage = |at_ms| {
         simulation.run_until_ms(at_ms);
         simulation.get_file_system(node).get_used_bytes()
@@ -295,5 +308,5 @@ fn catch_up_of_many_senders_stays_within_the_size_limit_and_the_working_space() 
     let peak_bytes = (30_000..=42_000).step_by(100).map(measure_usage).max().unwrap();
     let delivered_count = simulation.get_engine(node).get_counters().delivered_messages;
     assert!(delivered_count >= backlog_count, "precondition: the backlog is delivered");
-    assert!(peak_bytes <= (8 << 20) + nuhaven_proto::config::WORKING_SPACE_BYTES, "peak_bytes {peak_bytes}");
+    assert!(peak_bytes <= (8 << 20) + WORKING_BYTES, "peak_bytes {peak_bytes}");
 }

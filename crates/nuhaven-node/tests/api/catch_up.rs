@@ -1,17 +1,18 @@
-//! A catch-up stays within the disk space that the size limit implies, and is complete when the node is ready.
+//! A catch-up stays within the size limit and the working space, and is complete when the node is ready.
 
 use crate::aliases::create_plain;
 use crate::history::{Incarnation, write_deliveries};
 use crate::network::{Network, RequestExt};
 
 #[test]
-fn backlog_of_five_size_limits_is_fetched_on_a_disk_of_two() {
+fn backlog_beyond_the_size_limit_and_the_working_space_is_fetched_on_a_disk_of_both() {
     const MAX_SIZE_MIB: u64 = 16;
+    const CAPACITY_MIB: u64 = MAX_SIZE_MIB + (nuhaven_proto::config::WORKING_SPACE_BYTES >> 20);
     let mut network = Network::start(4, |_| {});
     network.nodes[3].stop();
     network.nodes[3].config.retention.max_size_mib = MAX_SIZE_MIB;
-    network.nodes[3].file_system.set_capacity(Some((2 * MAX_SIZE_MIB) << 20));
-    for _ in 0..5 * MAX_SIZE_MIB {
+    network.nodes[3].file_system.set_capacity(Some(CAPACITY_MIB << 20));
+    for _ in 0..CAPACITY_MIB + MAX_SIZE_MIB {
         for _ in 0..15 {
             let response = network.nodes[0].post("/v1/messages?timeout_ms=0").body(vec![0; 65_536]).send().unwrap();
             assert!(response.status().is_success());
