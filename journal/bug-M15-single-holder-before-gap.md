@@ -1,5 +1,7 @@
 # M15: Messages of a single holder are skipped if their successors are pruned everywhere
 
+**Now a stated rule:** a gap needs only that no member has served the range *with a path to a confirmed id*, and the wait is 5 s; see [gap-deadline](gap-deadline.md). The test is `history_before_a_gap_is_part_of_that_gap_if_one_member_holds_it`. The rest of this entry describes release 0.6.0.
+
 A tester of recorded histories found it (model-labelled).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # M19: Catch-up is slow with a very small size limit
 
+**Fixed** by a fixed working space; see [gap-deadline](gap-deadline.md#working-space). The test is `small_size_limit_does_not_slow_a_catch_up`. The rest of this entry describes release 0.6.0.
+
 A tester of the outbox fixes found it (model-labelled). It came with the fix of [M13](bug-M13-catch-up-exceeds-size-limit.md). **Partly fixed.**
 
 ## How it showed

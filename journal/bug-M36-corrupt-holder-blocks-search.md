@@ -1,4 +1,6 @@
-# M36: A holder's corrupt or unreadable records stalled a search, and intact updates became a gap (partly fixed)
+# M36: A holder's corrupt or unreadable records stalled a search, and intact updates became a gap
+
+**Cause 5 is fixed** too; see [gap-deadline](gap-deadline.md). The test is `unreadable_segment_becomes_a_gap_although_its_holder_could_serve_later_history_without_end`. The rest of this entry describes release 0.6.0.
 
 A tester of catch-up found it (model-labelled). Release 0.3.0 has it too, and 0.4.0 fixed only cause 1.
 

@@ -1,4 +1,6 @@
-# M37: A search for pruned history exceeds the size limit (open)
+# M37: A search for pruned history exceeds the size limit
+
+**Fixed:** an offline member is awaited for 2.5 s; see [gap-deadline](gap-deadline.md). The test is `search_with_an_offline_member_stays_near_the_size_limit`. A slow holder can still prolong a search, in which the node keeps every payload that it votes for. The rest of this entry describes release 0.6.0.
 
 A tester of catch-up found it (model-labelled). Release 0.3.0 fills the disk too.
 

@@ -1,4 +1,6 @@
-# M60 (open): the checker allows no time after the return of a message's only holder
+# M60: the checker allows no time after the return of a message's only holder
+
+**Gone** with the checker and the wait of 60 s; see [gap-deadline](gap-deadline.md). Its script is now `returning_node_delivers_current_updates_within_the_totality_limit_although_a_member_is_offline`. The rest of this entry describes release 0.6.0.
 
 **Found by** fault schedule 1505135 at 5906165, and traced by a developer (model-labelled). The fault is in the harness.
 

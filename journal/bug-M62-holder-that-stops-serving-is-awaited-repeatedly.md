@@ -1,4 +1,6 @@
-# M62 (open): a holder that stops serving is awaited for each part of a full backlog
+# M62: a holder that stops serving is awaited for each part of a full backlog
+
+**Fixed:** such a holder costs two deadlines of 5 s; see [gap-deadline](gap-deadline.md). The test is `holder_that_stops_serving_is_not_awaited_for_each_part_of_a_full_backlog`. The rest of this entry describes release 0.6.0.
 
 **Found by** a developer (model-labelled), from an unconfirmed lead. It is confirmed only in the simulator.
 

@@ -1,4 +1,6 @@
-# M64 (open): a catch-up of many senders exceeds a small size limit
+# M64: a catch-up of many senders exceeds a small size limit
+
+**Resolved** by a changed meaning: undelivered messages lie in a [working space](working-space.md) beside the limit. The test is `catch_up_of_many_senders_stays_within_the_size_limit_and_the_working_space`. The rest of this entry describes release 0.6.0.
 
 **Found by** a developer (model-labelled), while tracing [M19](bug-M19-slow-catch-up-with-small-limit.md). Release 0.5.0 has it too.
 

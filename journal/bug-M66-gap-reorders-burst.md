@@ -1,4 +1,6 @@
-# M66: a gap reorders a burst of updates that was signed twice (partly open)
+# M66: a gap reorders a burst of updates that was signed twice
+
+**Fixed** by carriers; see [recorded-updates](recorded-updates.md). The test is `updates_keep_their_order_wherever_pruning_divides_their_originals_and_carriers`. The rest of this entry describes release 0.6.0.
 
 **Found by** the simulator's fault schedule 1102723, after other fixes had changed its timing, and traced by a developer (model-labelled). [M52](bug-M52-gap-wait-ends-early.md) had named it as a limit. Not shown on real processes.
 

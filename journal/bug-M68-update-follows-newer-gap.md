@@ -1,4 +1,6 @@
-# M68 (open): an update follows the gap over newer ones
+# M68: an update follows the gap over newer ones
+
+**Fixed:** a sender's chains get their gaps in order, and no message waits for copies; see [recorded-updates](recorded-updates.md). The test is `update_of_a_fork_precedes_the_gap_over_a_newer_one`. The rest of this entry describes release 0.6.0.
 
 **Found by** a tester of the latest fixes (model-labelled), with the promise check and `--retention-mib 8 16 8 24`. It reported 17 violations of `sender_order` in one run, and 13 with release 0.5.0. There was no control.
 

@@ -1,4 +1,6 @@
-# M69 (open): the copy of a pruned update follows a newer original
+# M69: the copy of a pruned update follows a newer original
+
+**Fixed** by carriers; see [recorded-updates](recorded-updates.md). The test is `updates_keep_their_order_wherever_pruning_divides_their_originals_and_carriers`. The rest of this entry describes release 0.6.0.
 
 **Found by** fault schedule 1700170 at 11664bf, and traced by a developer (model-labelled). Release 0.5.0 passes that seed only by its timing: the test below shows the same order there. Not run on real processes.
 

@@ -1,0 +1,49 @@
+# One deadline for pruned history
+
+## Problem
+
+A gap needed an answer, or 60 s of silence, from every member. Among 3,000 members one is always offline, so a node that returned after its peers had pruned delivered nothing of those senders for a minute,
+and filled its disk meanwhile (M37). Further timeouts per member, run and part of the backlog multiplied that minute (M36, M62).
+
+## Rule
+
+A range becomes a gap once no reachable member has served it for 5 s. [The manual](../docs/protocol.md#pruned-history) has the details. Time is counted per trial pull, so an outage of the searching node counts for nothing,
+and the code that shifted every timeout after an outage is gone.
+
+| Question | Options | Choice |
+|---|---|---|
+| An offline member | The whole 5 s: finding the floor takes about 1 s, so today's updates would arrive after more than 5 s. | 2.5 s for a member from which nothing at all has arrived. |
+| One deadline, or one per member | A single one lets a liar use it up, after which an honest holder of the next range is never asked. | Each member's time runs separately, and any arrival extends all of them. |
+| Payloads without room | Skipping them with the head loses a whole backlog to one unreadable record. A new deadline per part is M62. | One further deadline, in which the holder is asked for one of them. |
+| An unreadable record under load | Its holder keeps serving what the others have pruned since, and so extends the deadline forever (M36). | No search follows a rising floor while another is stalled on a holder's claim. |
+
+## What failed
+
+With 5 s instead of 60, congestion looks like failure. Each of these versions recorded a gap over updates that a running holder served, in simulations with a holder behind 10 or 25 kB/s or twelve holders behind one
+downlink of 30 kB/s. No node in them knew its link's speed.
+
+| Version | What happened | Change |
+|---|---|---|
+| 2.5 s for every member that answers no search | The answer waited behind the holder's own responses. | 5 s for a member that has sent anything lately. |
+| Only complete messages extend the deadline | By calculation, one of 64 KiB takes 6.5 s at 10 kB/s. | The time runs 12 times slower while a response is arriving. |
+| ... and only while its bytes keep coming | The transport paused for 4 to 5 s after losses, in transfers of 44 to 220 s. 8 of 20 cases failed even without that condition. | A twelfth of the transfer's duration is added. |
+| A holder's own messages extend its deadline | Trial pulls to twelve holders took 5.7 MB for a history of 2.4 MB, and duplicates earned nothing. | Any arrival extends it, and all trials slow down while one response is arriving. |
+
+All 18 cases of the two tests pass now. One that was left out still fails: 60 kB messages from a holder behind 10 kB/s, whose first burst left it silent for 6 s. That is a gap by the rule.
+
+The test with a slow holder also showed an older fault. The id of a wholly pruned chain was decided only by its last message, so the node cast no vote for that sender until the holder had served it.
+The members' floors name that id, and now decide it.
+
+## Working space
+
+The engine's shares followed `max_size_mib`, so a small limit made a catch-up slow (M19). They now follow the [working space](working-space.md). In the simulated case of M19, a wiped node with 8 MiB took 6.7 s for about 38 MB,
+and now takes less than 5 s.
+
+We wanted to delete header-only pulls and deferred payloads too. They stay: a single holder's history is confirmed only by its last message, and at peak traffic it exceeds any fixed space within a minute.
+Without the pass over the headers, that would be a gap while a member serves it, or an unbounded disk.
+
+## Cost
+
+- A holder that is unreachable for a few seconds at the wrong time now causes a gap. Before, it had a minute.
+- A hostile member that claims a range delays its gap by 5 s, and by up to 60 s if it starts a response and never ends it. With real history to serve, it can extend that at one message per 2 s.
+- A single holder's messages before a range that nobody holds remain part of the gap ([M15](bug-M15-single-holder-before-gap.md)). That is now the stated rule.
