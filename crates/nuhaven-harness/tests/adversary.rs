@@ -133,6 +133,15 @@ define_simulated_tests! {
     flood_reroute: flood_reroutes, duplicate_messages;
     flood_merged: flood_merged_frames, frame_requests;
     flood_allowance: allowance_packets, refused_requests;
+    equivocate_carrier: equivocating_carriers, byzantine_deliveries, renumbered_records;
+    withhold_proposal: unserved_proposals, withheld_proposals;
+    lie_original: forged_originals, stolen_originals, invalid_signatures, malformed_packets;
+    lie_carrier: false_carriers, byzantine_deliveries, renumbered_records, late_records;
+    lie_fence: false_fence_answers, invalid_signatures;
+    lie_stability: false_stability_reports;
+    flood_carrier: carried_chains, byzantine_deliveries;
+    flood_prepare: flood_fence_requests, received_promises, refused_requests;
+    flood_accept: flood_fence_requests, received_acknowledgements, pulled_messages;
     mixed: dropped_payloads, evidence_records;
 }
 
@@ -140,7 +149,10 @@ define_simulated_tests! {
 fn every_attack_above_the_transport_has_a_simulated_test() {
     let mut untested = Behavior::Mixed.list_attacks();
     untested.retain(|attack| !SIMULATED_ATTACKS.contains(&attack.to_string().replace('-', "_").as_str()));
-    assert_eq!(untested, [Behavior::WithholdFragment, Behavior::LieDatagram, Behavior::FloodHandshake]);
+    assert_eq!(
+        untested,
+        [Behavior::WithholdFragment, Behavior::LieDatagram, Behavior::LieRetired, Behavior::FloodHandshake]
+    );
 }
 
 #[test]

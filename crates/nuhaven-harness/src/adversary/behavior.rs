@@ -53,6 +53,8 @@ pub enum Behavior {
     EquivocatePartition,
     /// Run one key on two hosts
     EquivocateTwin,
+    /// Carry two originals with one origin_seq, also across roster changes
+    EquivocateCarrier,
     /// Echo first and serve nothing
     WithholdAll,
     /// Echo first and serve half of each payload
@@ -81,6 +83,8 @@ pub enum Behavior {
     WithholdBurst,
     /// Become the preferred pull source, and serve only the coalition's messages
     WithholdSelect,
+    /// Answer fences with proposals that do not exist
+    WithholdProposal,
     /// Forge honest senders' messages
     LieSignature,
     /// Publish signatures on which Ed25519 verifiers disagree
@@ -109,6 +113,16 @@ pub enum Behavior {
     LieDatagram,
     /// Send mutated and random packets
     LieMalformed,
+    /// Carry forged originals and those of other members
+    LieOriginal,
+    /// Carry updates out of order, twice, renumbered and after false priors
+    LieCarrier,
+    /// Publish with revoked and replaced keys
+    LieRetired,
+    /// Answer fences with forged proofs and empty promises
+    LieFence,
+    /// Report everything or nothing as delivered to senders that ask
+    LieStability,
     /// Publish valid messages at the quota
     FloodQuota,
     /// Publish valid messages far over the quota
@@ -137,6 +151,12 @@ pub enum Behavior {
     FloodMerged,
     /// Use up every node's shared request allowance
     FloodAllowance,
+    /// Carry the first update of ever new chains
+    FloodCarrier,
+    /// Request promises in ever higher terms
+    FloodPrepare,
+    /// Make every node fetch and keep messages that get no echo
+    FloodAccept,
     /// Attract pulls and serve only truncated messages
     ServeTruncated,
     /// Attract pulls and serve only half-zeroed payloads
@@ -218,8 +238,8 @@ mod tests {
             expected.len(),
             Behavior::value_variants().len() - Behavior::FAMILIES.len() - Behavior::STANDALONE_ATTACKS.len()
         );
-        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.select_attacks(100, 5)), expected);
-        assert_eq!(BTreeSet::from_iter((0..50).flat_map(|seed| Behavior::Mixed.select_attacks(2, seed))), expected);
+        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.select_attacks(133, 5)), expected);
+        assert_eq!(BTreeSet::from_iter((0..67).flat_map(|seed| Behavior::Mixed.select_attacks(2, seed))), expected);
     }
 
     #[test]

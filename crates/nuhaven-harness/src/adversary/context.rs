@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuhaven_proto::engine::Engine;
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{CarrierDraft, Content, Draft, Message};
+use nuhaven_proto::message::{CarrierDraft, Content, Draft, Header, Message};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::topology::{Role, Route, Topology};
 use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Now, Seq, Slot, Transmit};
@@ -52,6 +52,8 @@ pub struct Context {
     pub transmits: Vec<Transmit>,
     /// The last message of this node's own chain.
     pub tip: Option<MessageRef>,
+    /// The last slot of this node that has yielded a record in its own log.
+    pub last_record: Option<Header>,
     pub topology: Topology,
     /// The honest members that have asked this node to be their parent.
     pub children: BTreeSet<MemberId>,
@@ -87,6 +89,7 @@ impl Context {
             votes: VoteStreams::default(),
             transmits: Vec::new(),
             tip: None,
+            last_record: None,
             topology: Topology::new(&roster),
             children: BTreeSet::new(),
             served_messages: BTreeMap::new(),
@@ -257,6 +260,10 @@ impl Context {
 
     pub fn send_packet(&mut self, peer: MemberId, packet: &Packet) {
         self.send_bytes(peer, Class::Control, packet.encode());
+    }
+
+    pub fn send_fence_packet(&mut self, peer: MemberId, packet: FencePacket) {
+        self.send_packet(peer, &Packet::Fence(Box::new(packet)));
     }
 
     pub fn send_votes(&mut self, peer: MemberId, batch: &Arc<VoteBatch>) {

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::types::{Class, KeyHash, MemberId, Seq, Slot, Transmit, Votes};
 use nuhaven_proto::wire::Packet;
@@ -19,7 +18,6 @@ use super::node::Attack;
 use super::transport::SecondEndpoint;
 use super::votes::{ALL_VOTES, Binding, VoteBatch, create_answers};
 use super::{Behavior, Coalition};
-use crate::scenario::derive_seed;
 
 /// Each colluder pushes to its leaves at once. After this time the sender reaches every node as a root of that node's
 /// home route, which then forwards its version to nodes that are meant to get another.
@@ -66,7 +64,9 @@ pub struct Equivocations {
 impl Equivocations {
     /// `attacks` lists the attack of each member of `coalition`, and `own_rank` is this node's index in it.
     pub fn new(coalition: &Coalition, attacks: &[Behavior], own_rank: usize) -> Self {
-        let family = Behavior::Equivocate.list_attacks();
+        let mut family = Behavior::Equivocate.list_attacks();
+        // Evidence against its key would end that attack.
+        family.retain(|attack| *attack != Behavior::EquivocateCarrier);
         // These attacks send the engine's vote stream, which a crafted one would interrupt.
         let is_supporter = !matches!(attacks[own_rank], Behavior::DropLate | Behavior::DelayAll);
         let members = coalition.members.iter().zip(attacks);
@@ -177,7 +177,7 @@ impl Equivocation {
                 Split::Partition(index) => coalition.partitions[index].1.contains(&member.index()).into(),
             };
         }
-        let key = NodeKey::from_seed(derive_seed(coalition.seed, "node key", sender.0.into()));
+        let key = coalition.derive_first_key(sender);
         let roster_version = coalition.equivocation_version.unwrap_or(roster.version);
         let slot = Slot { sender, seq: Seq::new(roster_version, derive_term(coalition.start_unix_micros) + 1, 0) };
         let sign_version = |version: u8| {

@@ -37,7 +37,7 @@ pub fn forge_message(context: &mut Context, slot: Slot) -> Message {
 }
 
 /// Returns `bytes`, an encoded message or header, with a well-formed signature that does not verify.
-fn corrupt_signature(bytes: &[u8]) -> Bytes {
+pub fn corrupt_signature(bytes: &[u8]) -> Bytes {
     let mut bytes = bytes.to_vec();
     bytes[SIGNATURE_SIZE / 2] ^= 1;
     bytes.into()

@@ -5,8 +5,10 @@
 //! the wrapper is deterministic given its inputs.
 
 mod behavior;
+mod carriers;
 mod context;
 mod equivocate;
+mod fences;
 mod flood;
 mod forge;
 mod imitate;
@@ -34,7 +36,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::emulation::EmulationControl;
-use crate::scenario::{Operation, Role, Scenario};
+use crate::scenario::{Operation, Role, Scenario, derive_seed};
 
 /// The knowledge that colluders share. Every member of one coalition gets an equal value.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +62,11 @@ pub struct Coalition {
 }
 
 impl Coalition {
+    /// Returns the key with which the colluder `member` has joined.
+    fn derive_first_key(&self, member: MemberId) -> NodeKey {
+        NodeKey::from_seed(derive_seed(self.seed, "node key", member.0.into()))
+    }
+
     fn get_start_unix_micros(&self) -> u64 {
         self.start_unix_micros.saturating_add(self.start_delay_micros.load(Ordering::Relaxed))
     }

@@ -11,7 +11,9 @@ use nuhaven_proto::wire::{Packet, RoutedMessage};
 use super::context::{Context, ROUND_INTERVAL};
 use super::equivocate::Equivocations;
 use super::withhold::Damage::{Truncated, Zeroed};
-use super::{Behavior, equivocate, flood, forge, imitate, lie, relay, streams, tips, transport, withhold};
+use super::{
+    Behavior, carriers, equivocate, fences, flood, forge, imitate, lie, relay, streams, tips, transport, withhold,
+};
 
 /// One attack. By default a node follows the network and answers probes, but casts no vote and relays nothing.
 pub(super) trait Attack: Send {
@@ -108,6 +110,16 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::FloodReroute => Box::new(flood::RerouteFlood::default()),
         Behavior::FloodMerged => Box::new(streams::MergedFrameFlood),
         Behavior::FloodAllowance => Box::new(flood::AllowanceFlood),
+        Behavior::EquivocateCarrier => Box::new(carriers::CarriedEquivocation::default()),
+        Behavior::LieOriginal => Box::new(carriers::ForgedOriginals),
+        Behavior::LieCarrier => Box::new(carriers::FalseCarriers::default()),
+        Behavior::LieRetired => Box::new(carriers::RetiredKeys::default()),
+        Behavior::FloodCarrier => Box::new(flood::Flood(carriers::publish_carried_chain)),
+        Behavior::WithholdProposal => Box::new(fences::UnservedProposals::default()),
+        Behavior::LieFence => Box::new(fences::FalseReplies::default()),
+        Behavior::LieStability => Box::new(fences::FalseStability),
+        Behavior::FloodPrepare => Box::new(fences::FenceFlood::new(false)),
+        Behavior::FloodAccept => Box::new(fences::FenceFlood::new(true)),
         Behavior::DropAll => Box::new(relay::DropAll),
         // The remaining equivocators act through `Equivocations`.
         _ => Box::new(relay::RelayOnly),
@@ -200,8 +212,12 @@ impl Protocol for ByzantineNode {
         }
         self.engine.poll_output(now, queues, &mut self.engine_output);
         for event in self.engine_output.events.drain(..) {
-            if let Event::RosterChanged(_) = &event {
-                self.context.update_roster(&self.engine);
+            match &event {
+                Event::RosterChanged(_) => self.context.update_roster(&self.engine),
+                Event::Delivered(header) if header.slot().sender == self.context.own_id => {
+                    self.context.last_record = Some(header.to_detached());
+                }
+                _ => {}
             }
             output.events.push(event);
         }
