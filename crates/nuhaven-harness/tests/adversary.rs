@@ -138,7 +138,6 @@ define_simulated_tests! {
     lie_original: forged_originals, stolen_originals, invalid_signatures, malformed_packets;
     lie_carrier: false_carriers, byzantine_deliveries, renumbered_records, late_records;
     lie_fence: false_fence_answers, invalid_signatures;
-    lie_stability: false_stability_reports;
     flood_carrier: carried_chains, byzantine_deliveries;
     flood_prepare: flood_fence_requests, received_promises, refused_requests;
     flood_accept: flood_fence_requests, received_acknowledgements, pulled_messages;
@@ -148,11 +147,67 @@ define_simulated_tests! {
 #[test]
 fn every_attack_above_the_transport_has_a_simulated_test() {
     let mut untested = Behavior::Mixed.list_attacks();
-    untested.retain(|attack| !SIMULATED_ATTACKS.contains(&attack.to_string().replace('-', "_").as_str()));
-    assert_eq!(
-        untested,
-        [Behavior::WithholdFragment, Behavior::LieDatagram, Behavior::LieRetired, Behavior::FloodHandshake]
-    );
+    untested.retain(|attack| {
+        let name = attack.to_string().replace('-', "_");
+        !SIMULATED_ATTACKS.iter().chain(ROSTER_CHANGE_ATTACKS).any(|tested| *tested == name)
+    });
+    assert_eq!(untested, [Behavior::WithholdFragment, Behavior::LieDatagram, Behavior::FloodHandshake]);
+}
+
+/// Simulates 20 nodes, 4 of them Byzantine, for 12 s. Every 2 s all members get a roster version. These change nothing,
+/// replace a colluder's key, revoke another colluder, change nothing, and revoke two honest members that never publish.
+fn simulate_roster_changes(behavior: &str) -> Value {
+    let arguments =
+        ScenarioArguments { node_count: 20, duration: 12.0, network: Network::Wan, ..ScenarioArguments::default() };
+    let roles = assign_roles(&arguments, (16..20).map(|node| (node, behavior.replace('_', "-"))).collect());
+    let create_publication = |index: u32| {
+        let (at, links) = (Duration::from_millis(40 * u64::from(index)), Vec::from_iter(index.checked_sub(25)));
+        Publication { at, node: index as usize % 8, size: 100, links, cites_byzantine: index.is_multiple_of(5) }
+    };
+    let scenario = Scenario::from_parts(&arguments, roles, (0..300).map(create_publication).collect(), Vec::new());
+    let mut simulation =
+        Simulation::new(scenario, Options { monitor: true, subscriber_count: 2, ..Options::default() }).unwrap();
+    let revoke = |revoked_nodes| Action::ChangeMembers { added_count: 0, revoked_nodes };
+    for action in
+        [revoke(vec![]), Action::RotateKey { node: 17 }, revoke(vec![18]), revoke(vec![]), revoke(vec![14, 15])]
+    {
+        simulation.run_for(Duration::from_secs(2));
+        let members = Vec::from_iter(simulation.roster().roster().active_ids());
+        simulation.apply_action(&action);
+        members.into_iter().for_each(|member| simulation.apply_action(&Action::ApplyRoster { node: member.index() }));
+    }
+    serde_json::to_value(simulation.finish()).unwrap()
+}
+
+macro_rules! define_roster_change_tests {
+    ($($attack:ident: $($counter:ident),+;)+) => {
+        const ROSTER_CHANGE_ATTACKS: &[&str] = &[$(stringify!($attack)),+];
+
+        mod changing_roster_tolerates {
+            $(#[test]
+            fn $attack() {
+                let report = super::simulate_roster_changes(stringify!($attack));
+                super::assert_attack_is_tolerated(&report, &["carried_messages", $(stringify!($counter)),+]);
+                assert_eq!(report["delivered_everywhere"], 300);
+            })+
+        }
+    };
+}
+
+define_roster_change_tests! {
+    equivocate_carrier: equivocating_carriers, byzantine_deliveries, renumbered_records;
+    lie_carrier: false_carriers, byzantine_deliveries, late_records;
+    lie_original: forged_originals, stolen_originals, invalid_signatures, malformed_packets;
+    lie_retired: retired_key_messages, refused_messages, invalid_signatures;
+    lie_signature: forged_messages, invalid_signatures;
+    lie_stability: false_stability_reports;
+    flood_carrier: carried_chains, byzantine_deliveries;
+    flood_accept: received_acknowledgements;
+}
+
+#[test]
+fn retired_keys_deliver_nothing() {
+    assert_eq!(simulate_roster_changes("lie-retired")["history_counters"]["byzantine_deliveries"], 0);
 }
 
 #[test]

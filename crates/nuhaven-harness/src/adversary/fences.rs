@@ -20,11 +20,13 @@ pub struct FenceFlood {
     /// Each `Accept` names more of a chain of originals below the promise, which the voters then fetch and keep.
     is_accepting: bool,
     term: u32,
+    /// The voters hold this one by now, so they can acknowledge it.
+    previous_tip: Option<MessageRef>,
 }
 
 impl FenceFlood {
     pub fn new(is_accepting: bool) -> Self {
-        Self { is_accepting, term: 0 }
+        Self { is_accepting, term: 0, previous_tip: None }
     }
 
     fn sign_request(&mut self, context: &mut Context) -> FencePacket {
@@ -34,15 +36,16 @@ impl FenceFlood {
             nonce: context.rng.random(),
             roster_version: context.roster.version,
             timestamp_micros: context.now.unix_micros,
-            tip: context.tip,
+            tip: if context.rng.random() { context.tip } else { self.previous_tip },
         };
         FencePacket::Request(request.sign(context.roster.federation, &context.key))
     }
 
     /// Members fill the window with messages or with bytes, depending on their id.
-    fn extend_proposal(context: &mut Context) {
+    fn extend_proposal(&mut self, context: &mut Context) {
         const CHAIN_SECONDS: u64 = 5;
         let (count, size) = [(32, 0), (1, 8192)][context.own_id.index() % 2];
+        self.previous_tip = context.tip;
         if context.get_round().is_multiple_of(CHAIN_SECONDS * ROUNDS_PER_SECOND) {
             context.tip = None;
         }
@@ -67,7 +70,7 @@ impl Attack for FenceFlood {
     fn run_round(&mut self, context: &mut Context) {
         const RECIPIENT_COUNT: usize = 16;
         if self.is_accepting && context.has_budget() {
-            Self::extend_proposal(context);
+            self.extend_proposal(context);
         }
         while context.has_budget() {
             let request = self.sign_request(context);

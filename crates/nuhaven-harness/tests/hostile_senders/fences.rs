@@ -1,0 +1,88 @@
+//! Voters that lie to an honest sender about its proposals and about what is stable.
+
+use std::time::Duration;
+
+use nuhaven_harness::scenario::Operation::{Heal, Partition, Restart, Wipe};
+use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot};
+use nuhaven_proto::wire::{ChainReport, FencePacket, FenceReply, MAX_REPLY_SLOTS, Packet};
+
+use crate::coalition::{Coalition, SETTLE_TIME, decode_control};
+use crate::network::Network;
+use crate::simulated::SimulatedNetwork;
+
+const HONEST: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+
+/// Answers a `Prepare` with nonexistent echoes, each in its own chain above that of the request.
+fn claim_false_echoes(sender: MemberId, packet: &Packet) -> Vec<Packet> {
+    let Packet::Fence(packet) = packet else { return Vec::new() };
+    let FencePacket::Request(signed) = **packet else { return Vec::new() };
+    let (nonce, roster_version) = (signed.request.nonce, signed.request.roster_version);
+    let create_claim = |offset| {
+        let slot = Slot { sender, seq: Seq::new(roster_version, signed.request.term + offset, 0) };
+        MessageRef { slot, id: MessageId([1; 32]) }
+    };
+    let slots = (0..MAX_REPLY_SLOTS as u32).map(create_claim).collect();
+    let reply = FenceReply { nonce, roster_version, accepted: None, previous: None, slots };
+    vec![Packet::Fence(Box::new(FencePacket::Reply(reply)))]
+}
+
+/// Only nodes 1 and 2 hold the last update of node 0, which loses its disk. Every quorum without the liars needs one.
+#[test]
+fn unserved_claims_do_not_keep_a_wiped_sender_from_fetching_its_last_update() {
+    let mut coalition = Coalition::<SimulatedNetwork>::start(10, 10, &[8, 9]);
+    coalition.run_for(SETTLE_TIME);
+    coalition.network.apply_operation(Partition, vec![0, 1, 2]);
+    coalition.network.publish_update(0);
+    coalition.run_for(5 * SETTLE_TIME);
+    coalition.network.simulation.cancel_publication(0);
+    coalition.network.apply_operation(Wipe, vec![0]);
+    for node in [1, 2] {
+        assert_eq!(coalition.network.simulation.get_engine(node).get_status().tracked_messages, 1);
+    }
+    coalition.change_members(0, &[], 1..8);
+    coalition.network.apply_operation(Heal, Vec::new());
+    coalition.request_handler = Box::new(claim_false_echoes);
+    // The recovery would otherwise fetch the update before the fence does.
+    coalition.network.drop_packets(|packet| packet.class == Class::Pull);
+    coalition.network.apply_operation(Restart, vec![0]);
+    coalition.wait_until_up_to_date([0]);
+    coalition.run_for(SETTLE_TIME);
+    assert!(!coalition.network.simulation.get_engine(0).is_history_known());
+    coalition.network.drop_packets(|_| false);
+    coalition.run_for(Duration::from_secs(5));
+    assert!(coalition.network.simulation.get_engine(0).is_history_known());
+    HONEST.into_iter().for_each(|node| assert_eq!(coalition.network.list_records(node).len(), 1));
+    coalition.assert_promises(&HONEST);
+}
+
+/// The `commit_threshold` is 7, and each of the two liars sends its report three times.
+#[test]
+fn false_reports_count_once_toward_the_stability_of_a_link() {
+    let mut coalition = Coalition::<SimulatedNetwork>::start(10, 10, &[8, 9]);
+    let threshold = usize::from(coalition.network.roster().roster().thresholds.commit_threshold);
+    coalition.request_handler = Box::new(|_, packet| {
+        let Packet::StabilityQuery(slots) = packet else { return Vec::new() };
+        let report = |slot: &Slot| ChainReport { chain: slot.chain(), delivered_end: u32::MAX, recorded_end: u32::MAX };
+        vec![Packet::StabilityReports(slots.iter().map(report).collect()); 3]
+    });
+    let limit_reporters = |network: &mut SimulatedNetwork, honest_count: usize| {
+        network.drop_packets(move |packet| {
+            packet.receiver.index() == 0
+                && packet.sender.index() >= honest_count
+                && matches!(decode_control(packet), Some(Packet::StabilityReports(_)))
+        })
+    };
+    limit_reporters(&mut coalition.network, threshold - 3);
+    coalition.network.publish_update(1);
+    coalition.run_for(SETTLE_TIME);
+    coalition.change_members(0, &[], HONEST);
+    coalition.network.simulation.add_publication(0, 100, vec![0]);
+    coalition.run_for(SETTLE_TIME);
+    let status = coalition.network.simulation.get_engine(0).get_status();
+    assert_eq!((status.outbox_messages, status.counters.published_messages), (1, 0));
+    limit_reporters(&mut coalition.network, threshold - 2);
+    coalition.run_for(SETTLE_TIME);
+    HONEST.into_iter().for_each(|node| assert_eq!(coalition.network.list_records(node).len(), 2));
+    coalition.network.drop_packets(|_| false);
+    coalition.assert_promises(&HONEST);
+}
