@@ -164,11 +164,7 @@ impl<N: Network> Coalition<N> {
     #[track_caller]
     pub fn assert_echoes(&mut self, message: &Message, nodes: &[usize], expected_nodes: &[usize]) {
         let description = format!("nodes {expected_nodes:?} have echoed {:?}", message.header().reference());
-        self.wait_until(&description, |this| {
-            let l = this.list_echoing_nodes(message, expected_nodes);
-            eprintln!("DBG {l:?}");
-            l == expected_nodes
-        });
+        self.wait_until(&description, |this| this.list_echoing_nodes(message, expected_nodes) == expected_nodes);
         self.run_for(SETTLE_TIME);
         assert_eq!(self.list_echoing_nodes(message, nodes), expected_nodes);
         self.assert_no_record(message, nodes.iter().copied());

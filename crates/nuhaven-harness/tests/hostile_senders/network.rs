@@ -24,6 +24,8 @@ pub trait Network {
     /// Signs the next roster, and starts the added members with it.
     fn change_members(&mut self, added_count: usize, revoked_nodes: Vec<usize>);
     fn apply_roster(&mut self, node: usize);
+    /// Like [`Self::apply_roster`], but through `roster_file`, so that no limit of growth applies.
+    fn install_roster(&mut self, node: usize);
     /// Makes the client of `node` publish an update.
     fn publish_update(&mut self, node: usize);
     /// Returns whether `node` is ready, has no lag and has the latest roster.

@@ -202,6 +202,11 @@ impl Network for ProcessNetwork {
         }
     }
 
+    fn install_roster(&mut self, node: usize) {
+        self.kill_node(node);
+        self.start_member(node);
+    }
+
     fn publish_update(&mut self, node: usize) {
         let publication = Publication { timeout: Duration::ZERO, queue: true, ..Publication::new("Route 9 is closed") };
         self.runtime.block_on(self.create_client(node).publish(&publication)).unwrap();

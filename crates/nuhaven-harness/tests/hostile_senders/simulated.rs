@@ -83,6 +83,10 @@ impl Network for SimulatedNetwork {
         self.simulation.apply_action(&Action::ApplyRoster { node });
     }
 
+    fn install_roster(&mut self, node: usize) {
+        self.apply_roster(node);
+    }
+
     fn publish_update(&mut self, node: usize) {
         self.simulation.add_publication(node, 100, Vec::new());
     }

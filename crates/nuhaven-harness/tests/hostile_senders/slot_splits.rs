@@ -56,9 +56,10 @@ fn assert_second_version_is_renumbered<N: Network>(
 }
 
 fn quorums_before_and_after_a_growth_do_not_split_a_slot<N: Network>() {
-    let (mut coalition, honest_nodes) = (Coalition::<N>::start(9, 5, &[4]), [0, 1, 2, 3, 5, 6, 7, 8]);
+    let (mut coalition, honest_nodes) = (Coalition::<N>::start(10, 5, &[4]), [0, 1, 2, 3, 5, 6, 7, 8, 9]);
     let versions = split_founders(&mut coalition, &honest_nodes[..3], &[3]);
-    coalition.change_members(4, &[], [3]);
+    coalition.change_members(5, &[], []);
+    coalition.network.install_roster(3);
     assert_second_version_is_renumbered(&mut coalition, &versions[1], &honest_nodes[3..]);
     coalition.network.apply_operation(Heal, Vec::new());
     versions.iter().for_each(|version| coalition.wait_for_record(version, honest_nodes));
