@@ -175,7 +175,7 @@ impl Attack for FalseCarriers {
 }
 
 /// Gives an original to a part of the network, and later carries it or another one with its `origin_seq`, also across
-/// roster changes. No slot has two versions, so there is no evidence, and the attempts never end.
+/// roster changes. It sends no slot in two versions, so evidence arises only if a node pulls the second original.
 #[derive(Default)]
 pub struct CarriedEquivocation {
     /// The latest pairs of originals with one `origin_seq`, oldest first.

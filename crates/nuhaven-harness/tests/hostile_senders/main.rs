@@ -22,6 +22,7 @@ macro_rules! define_tests_on_both_networks {
 mod carriers;
 mod coalition;
 mod fences;
+mod floods;
 mod network;
 mod processes;
 mod simulated;
