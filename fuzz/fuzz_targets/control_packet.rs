@@ -1,10 +1,23 @@
-//! Control packets.
+//! Control packets, those of the fence and of the queries for stability included.
 #![no_main]
 
-use nuhaven_proto::wire::Packet;
+use nuhaven_fuzz::ROSTERS;
+use nuhaven_proto::types::MemberId;
+use nuhaven_proto::wire::{FencePacket, MAX_REPLY_SLOTS, MAX_STABILITY_SLOTS, Packet};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    if let Some(packet) = Packet::decode(data) {
-        assert_eq!(Packet::decode(&packet.encode()), Some(packet));
+    let Some(packet) = Packet::decode(data) else { return };
+    assert_eq!(Packet::decode(&packet.encode()).as_ref(), Some(&packet));
+    match packet {
+        Packet::Fence(packet) => match *packet {
+            FencePacket::Request(signed) | FencePacket::Refusal(signed) => {
+                let roster = ROSTERS.current().roster();
+                assert!(!signed.is_valid(roster.federation, MemberId(0), roster.members[0].keys.signing));
+            }
+            FencePacket::Reply(reply) => assert!(reply.slots.len() <= MAX_REPLY_SLOTS),
+        },
+        Packet::StabilityQuery(slots) => assert!(slots.len() <= MAX_STABILITY_SLOTS),
+        Packet::StabilityReports(reports) => assert!(reports.len() <= MAX_STABILITY_SLOTS),
+        _ => {}
     }
 });

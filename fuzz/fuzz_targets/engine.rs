@@ -3,19 +3,25 @@
 //! That member's engine answers requests as usual, so edits of its packets carry valid tags and frame numbers.
 #![no_main]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use bytes::Bytes;
-use nuhaven_fuzz::{AUTHORITY_SEED, KEYS, MEMBER_COUNT, ROSTERS, sign_message};
-use nuhaven_proto::engine::{Engine, Event, Output, Protocol, Settings, Setup};
-use nuhaven_proto::message::Content;
+use nuhaven_fuzz::{AUTHORITY_SEED, KEYS, MEMBER_COUNT, ROSTERS, select_seq};
+use nuhaven_proto::engine::{
+    Engine, Event, Link, NodeState, Output, Protocol, PublishRequest, Settings, Setup, UpdateState, UpdateStatus,
+};
+use nuhaven_proto::message::{CarrierDraft, Content, Draft, Header, Message, Prior};
+use nuhaven_proto::roster::RosterHistory;
 use nuhaven_proto::types::{
     Class, EmptyQueues, KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot, Transmit, Votes,
 };
 use nuhaven_proto::verify::BatchVerifier;
-use nuhaven_proto::wire::{self, ChainVotes, Frame, Reroute, RoutedMessage, TagSize};
+use nuhaven_proto::wire::{
+    self, ChainReport, ChainVotes, FencePacket, FenceReply, FenceRequest, Frame, Packet, Reroute, RoutedMessage,
+    SignedRequest, TagSize,
+};
 use nuhaven_store::{Config, Flusher, MemoryFileSystem};
 
 const BYZANTINE: MemberId = MemberId(MEMBER_COUNT as u16 - 1);
@@ -23,6 +29,7 @@ const CLASSES: [Class; 5] = [Class::Vote, Class::Control, Class::Inject, Class::
 const MAX_STEP_COUNT: usize = 48;
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
 
+/// `prev`, `tip`, `reference` and `link` are indexes of earlier messages.
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {
     SendRaw {
@@ -30,16 +37,35 @@ enum Step<'a> {
         class_index: u8,
         bytes: &'a [u8],
     },
-    /// `prev` and `link` are indexes of earlier messages.
+    /// `seq` is an argument of [`select_seq`].
     SendSigned {
         receiver_mask: u8,
         class_index: u8,
-        incarnation: u8,
-        index: u8,
+        seq: u8,
         prev: u8,
-        link: u8,
-        tag: u8,
+        body: Body,
         route_and_nonce: Option<(u16, u32)>,
+    },
+    SendFenceRequest {
+        receiver_mask: u8,
+        seq: u8,
+        nonce: bool,
+        tip: u8,
+    },
+    /// Answers the last request of the receiver. Each proof is an index of an earlier request of any member.
+    SendFenceAnswer {
+        receiver: u8,
+        is_refusal: bool,
+        proofs: [u8; 2],
+        claims: Vec<Claim>,
+    },
+    SendStability {
+        receiver_mask: u8,
+        reference: u8,
+        ends: Option<(u32, u32)>,
+    },
+    Restart {
+        node: u8,
     },
     /// Edits the member's packets from now on.
     SetEdit(Edit<'a>),
@@ -48,12 +74,26 @@ enum Step<'a> {
     Publish {
         node: u8,
         tag: u8,
+        link: u8,
     },
     ApplyRoster,
     Wait {
         poll_count: u8,
         milliseconds: u16,
     },
+}
+
+/// `link`, `prior` and `original` are indexes of earlier messages.
+#[derive(Arbitrary, Debug)]
+enum Body {
+    Original { link: u8, prior: Option<u8>, tag: u8 },
+    Carrier { original: u8, is_renumbered: bool },
+}
+
+#[derive(Arbitrary, Debug)]
+enum Claim {
+    Earlier { reference: u8 },
+    Invented { seq: u8 },
 }
 
 #[derive(Arbitrary, Clone, Copy, Debug, Default)]
@@ -111,55 +151,145 @@ impl FalseVotes {
 
 #[derive(Default)]
 struct Network<'a> {
+    file_systems: [MemoryFileSystem; MEMBER_COUNT],
     nodes: Vec<(Engine, Flusher)>,
+    start_count: u8,
     now: Now,
     edit: Edit<'a>,
     false_votes: Option<FalseVotes>,
     references: Vec<MessageRef>,
-    delivered_ids: BTreeMap<Slot, MessageId>,
+    signed_messages: Vec<Message>,
+    fence_requests: Vec<(MemberId, SignedRequest)>,
+    /// The original that records show under each `seq`.
+    shown_ids: BTreeMap<Slot, MessageId>,
+    records: BTreeSet<(MemberId, MessageId)>,
 }
 
 impl<'a> Network<'a> {
+    /// Returns a network whose members have recovered.
     fn new() -> Self {
-        let nodes = KEYS.iter().zip(0..).map(|(key, index)| {
-            let (writer, flusher, _, recovered) =
-                nuhaven_store::open(MemoryFileSystem::default(), Config::new(1)).unwrap();
-            let setup = Setup {
-                settings: Settings::default(),
-                key: key.clone(),
-                rosters: ROSTERS.clone(),
-                recovered,
-                storage: Box::new(writer),
-                verifier: Box::new(BatchVerifier::new([index; 32])),
-                seed: [index; 32],
-            };
-            (Engine::new(Now::default(), setup).unwrap(), flusher)
+        let mut network = Self::default();
+        (0..MEMBER_COUNT).for_each(|node| network.start_node(node));
+        while network.nodes.iter().any(|(engine, _)| engine.state() != NodeState::Ready) {
+            network.poll_nodes();
+        }
+        network
+    }
+
+    fn start_node(&mut self, node: usize) {
+        self.start_count += 1;
+        let (writer, flusher, _, recovered) =
+            nuhaven_store::open(self.file_systems[node].clone(), Config::new(1)).unwrap();
+        let setup = Setup {
+            settings: Settings::default(),
+            key: KEYS[node].clone(),
+            rosters: RosterHistory::new(ROSTERS.current().clone(), &recovered.rosters).unwrap(),
+            recovered,
+            storage: Box::new(writer),
+            verifier: Box::new(BatchVerifier::new([self.start_count; 32])),
+            seed: [self.start_count; 32],
+        };
+        self.nodes.insert(node, (Engine::new(self.now, setup).unwrap(), flusher));
+    }
+
+    fn get_reference(&self, index: u8) -> Option<MessageRef> {
+        self.references.get(usize::from(index % 16)).copied()
+    }
+
+    fn sign_body(&self, seq: Seq, prev: Option<MessageRef>, body: Body) -> Option<Message> {
+        let key = &KEYS[BYZANTINE.index()];
+        match body {
+            Body::Original { link, prior, tag } => {
+                let (slot, links) = (Slot { sender: BYZANTINE, seq }, Vec::from_iter(self.get_reference(link)));
+                let prior = prior.map_or(Prior::Prev, |prior| Prior::Other(self.get_reference(prior)));
+                let content = Content { links, payload: vec![tag].into(), ..Content::default() };
+                let federation = ROSTERS.current().roster().federation;
+                Draft { federation, slot, prev, prior, content, ..Draft::default() }.sign(key).ok()
+            }
+            Body::Carrier { original, is_renumbered } => {
+                let original = self.signed_messages.get(usize::from(original % 4))?;
+                CarrierDraft { seq, prev, is_renumbered, original }.sign(key).ok()
+            }
+        }
+    }
+
+    fn create_fence_answer(
+        &self,
+        receiver: MemberId,
+        is_refusal: bool,
+        proofs: [u8; 2],
+        claims: &[Claim],
+    ) -> Option<FencePacket> {
+        let [accepted, previous] = proofs.map(|index| Some(self.fence_requests.get(usize::from(index % 16))?.1));
+        if is_refusal {
+            return accepted.map(FencePacket::Refusal);
+        }
+        let (_, last) = self.fence_requests.iter().rfind(|(sender, _)| *sender == receiver)?;
+        let slots = claims.iter().filter_map(|claim| match *claim {
+            Claim::Earlier { reference } => self.get_reference(reference),
+            Claim::Invented { seq } => {
+                Some(MessageRef { slot: Slot { sender: receiver, seq: select_seq(seq) }, ..MessageRef::default() })
+            }
         });
-        Self { nodes: nodes.collect(), ..Self::default() }
+        let FenceRequest { nonce, roster_version, .. } = last.request;
+        Some(FencePacket::Reply(FenceReply { nonce, roster_version, accepted, previous, slots: slots.collect() }))
     }
 
     fn run_step(&mut self, step: Step<'a>) {
+        let key = &KEYS[BYZANTINE.index()];
         match step {
             Step::SendRaw { receiver_mask, class_index, bytes } => {
                 self.send_packet(receiver_mask, class_index, &Bytes::copy_from_slice(bytes))
             }
-            Step::SendSigned { receiver_mask, class_index, incarnation, index, prev, link, tag, route_and_nonce } => {
-                let [prev, link] = [prev, link].map(|index| self.references.get(usize::from(index % 16)).copied());
-                let slot = Slot { sender: BYZANTINE, seq: Seq::new(1, (incarnation % 4).into(), (index % 4).into()) };
-                if let Ok(message) = sign_message(slot, prev, link.into_iter().collect(), tag) {
-                    self.references.push(message.header().reference());
-                    let (key, id) = (&KEYS[BYZANTINE.index()], message.header().id());
-                    let reroute =
-                        route_and_nonce.map(|(route, nonce)| Box::new(Reroute::sign(key, 1, id, route, nonce)));
-                    self.send_packet(receiver_mask, class_index, &RoutedMessage { message, reroute }.encode());
+            Step::SendSigned { receiver_mask, class_index, seq, prev, body, route_and_nonce } => {
+                if let Some(message) = self.sign_body(select_seq(seq), self.get_reference(prev), body) {
+                    let MessageRef { slot, id } = message.header().reference();
+                    self.references.push(MessageRef { slot, id });
+                    self.signed_messages.push(message.clone());
+                    let sign_reroute =
+                        |(route, nonce)| Box::new(Reroute::sign(key, slot.seq.roster_version(), id, route, nonce));
+                    let routed = RoutedMessage { message, reroute: route_and_nonce.map(sign_reroute) };
+                    self.send_packet(receiver_mask, class_index, &routed.encode());
                 }
+            }
+            Step::SendFenceRequest { receiver_mask, seq, nonce, tip } => {
+                let (seq, nonce, tip) = (select_seq(seq), nonce.into(), self.get_reference(tip));
+                let (term, roster_version) = (seq.incarnation(), seq.roster_version());
+                let request = FenceRequest { term, nonce, roster_version, timestamp_micros: 0, tip };
+                let packet = FencePacket::Request(request.sign(ROSTERS.current().roster().federation, key));
+                self.send_control(receiver_mask, Packet::Fence(Box::new(packet)));
+            }
+            Step::SendFenceAnswer { receiver, is_refusal, proofs, claims } => {
+                let receiver = MemberId(u16::from(receiver) % BYZANTINE.0);
+                if let Some(packet) = self.create_fence_answer(receiver, is_refusal, proofs, &claims) {
+                    self.send_control(1 << receiver.0, Packet::Fence(Box::new(packet)));
+                }
+            }
+            Step::SendStability { receiver_mask, reference, ends } => {
+                let slot = self.get_reference(reference).unwrap_or_default().slot;
+                let packet = ends.map_or(Packet::StabilityQuery(vec![slot]), |(delivered_end, recorded_end)| {
+                    Packet::StabilityReports(vec![ChainReport { chain: slot.chain(), delivered_end, recorded_end }])
+                });
+                self.send_control(receiver_mask, packet);
+            }
+            Step::Restart { node } => {
+                let node = usize::from(node) % BYZANTINE.index();
+                drop(self.nodes.remove(node));
+                self.start_node(node);
             }
             Step::SetEdit(edit) => self.edit = edit,
             Step::SetVotes(votes) => self.false_votes = Some(votes),
-            Step::Publish { node, tag } => {
-                let content = Content { key_hash: KeyHash([tag; 16]), ..Content::default() };
-                let published = self.nodes[usize::from(node) % MEMBER_COUNT].0.publish(self.now, content);
-                self.references.extend(published.map(|published| published.reference));
+            Step::Publish { node, tag, link } => {
+                let links =
+                    self.get_reference(link).map(|link| Link { id: link.id, update: None }).into_iter().collect();
+                let request = PublishRequest {
+                    key_hash: KeyHash([tag; 16]),
+                    links,
+                    may_queue: true,
+                    ..PublishRequest::default()
+                };
+                let status = self.nodes[usize::from(node) % MEMBER_COUNT].0.publish(self.now, request);
+                self.references.extend(status.ok().and_then(|status| status.reference));
             }
             Step::ApplyRoster => {
                 let engine = &mut self.nodes[BYZANTINE.index()].0;
@@ -172,6 +302,17 @@ impl<'a> Network<'a> {
             }
         }
         self.poll_nodes();
+    }
+
+    fn send_control(&mut self, receiver_mask: u8, packet: Packet) {
+        self.send_packet(receiver_mask, Class::Control as u8, &packet.encode());
+    }
+
+    fn check_record(&mut self, node: MemberId, header: &Header) {
+        let origin = header.origin();
+        let shown_slot = if header.is_renumbered() { header.slot() } else { origin.slot };
+        assert_eq!(*self.shown_ids.entry(shown_slot).or_insert(origin.id), origin.id, "two ids in {shown_slot:?}");
+        assert!(self.records.insert((node, origin.id)), "member {node} records {origin:?} twice");
     }
 
     fn send_packet(&mut self, receiver_mask: u8, class_index: u8, bytes: &Bytes) {
@@ -188,11 +329,23 @@ impl<'a> Network<'a> {
             engine.handle_durable(flusher.flush_batches().unwrap());
             engine.poll_output(self.now, &EmptyQueues, &mut output);
             for event in output.events {
-                if let Event::Delivered(header) = event {
-                    assert_eq!(*self.delivered_ids.entry(header.slot()).or_insert(header.id()), header.id());
+                match event {
+                    Event::Delivered(header) => self.check_record(sender, &header),
+                    Event::UpdateChanged(UpdateStatus {
+                        reference: Some(reference),
+                        state: UpdateState::Pending,
+                        ..
+                    }) => self.references.push(reference),
+                    _ => {}
                 }
             }
             for mut transmit in output.transmits {
+                if (transmit.peer, transmit.class) == (BYZANTINE, Class::Control)
+                    && let Some(Packet::Fence(packet)) = Packet::decode(&transmit.bytes)
+                    && let FencePacket::Request(signed) = *packet
+                {
+                    self.fence_requests.push((sender, signed));
+                }
                 if sender == BYZANTINE {
                     let votes = self.false_votes.filter(|_| transmit.class == Class::Vote);
                     transmit.bytes = votes

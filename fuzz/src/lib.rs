@@ -1,11 +1,13 @@
-//! A fixed federation for the fuzz targets.
+//! A fixed federation for the fuzz targets, and their checks of a message.
 
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{Content, Draft, Message, MessageError};
+use nuhaven_proto::message::{Content, Draft, Header, Message, MessageError};
 use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
-use nuhaven_proto::types::{KeyHash, MessageRef, Slot};
+use nuhaven_proto::types::{KeyHash, MessageRef, Seq, Slot};
+use nuhaven_proto::wire::RoutedMessage;
 
 pub const MEMBER_COUNT: usize = 5;
 pub const AUTHORITY_SEED: [u8; 32] = [255; 32];
@@ -30,5 +32,38 @@ pub fn sign_message(
 ) -> Result<Message, MessageError> {
     let content = Content { links, key_hash: KeyHash([tag; 16]), payload: vec![tag].into(), ..Content::default() };
     let federation = ROSTERS.current().roster().federation;
-    Draft { federation, slot, prev, timestamp_micros: 0, content }.sign(&KEYS[slot.sender.index()])
+    Draft { federation, slot, prev, content, ..Draft::default() }.sign(&KEYS[slot.sender.index()])
+}
+
+/// Maps a byte to one of two roster versions, four indexes and eight incarnations. Those are of message format 1, below
+/// every term that an engine chooses, or above them.
+pub fn select_seq(selector: u8) -> Seq {
+    const INCARNATIONS: [u32; 8] =
+        [1, Seq::MIN_TERM, Seq::MIN_TERM + 1, u32::MAX - 4, u32::MAX - 3, u32::MAX - 2, u32::MAX - 1, u32::MAX];
+    Seq::new(1 + u16::from(selector >> 5 & 1), INCARNATIONS[usize::from(selector & 7)], u32::from(selector >> 3 & 3))
+}
+
+/// Decodes `bytes` in every way, and asserts what the engine relies on.
+pub fn check_encoding(bytes: Bytes) {
+    if let Ok(header) = Header::decode(bytes.clone()) {
+        let (slot, original) = (header.slot(), header.to_original());
+        let is_before = |earlier: MessageRef, slot: Slot| earlier.slot.sender == slot.sender && earlier.slot < slot;
+        assert!(header.prev().is_none_or(|prev| is_before(prev, slot)));
+        assert!(header.prior().is_none_or(|prior| is_before(prior, original.slot())));
+        assert!(!original.is_carrier() && (original.is_format_1() || !original.slot().seq.is_carrier()));
+        if header.is_carrier() {
+            assert!(slot.seq.is_carrier() && is_before(header.origin(), slot.chain()));
+            assert!(header.federation() == original.federation() && (header.is_renumbered() || !header.is_format_1()));
+        }
+        assert_eq!(header.request_digest(), original.request_digest());
+        assert_eq!(Header::decode(original.bytes().clone()), Ok(original));
+        assert_eq!(Header::decode(header.bytes().clone()), Ok(header));
+    }
+    if let Some(routed) = RoutedMessage::decode(bytes.clone()) {
+        assert_eq!(routed.encode(), bytes);
+    }
+    if let Ok(message) = Message::decode(bytes) {
+        assert_eq!(message.to_content().check_limits(), Ok(()));
+        assert_eq!(Message::decode(message.to_original().bytes().clone()), Ok(message.to_original()));
+    }
 }
