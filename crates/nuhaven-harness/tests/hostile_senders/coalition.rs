@@ -12,7 +12,7 @@ use nuhaven_proto::roster::Roster;
 use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Seq, Slot, Votes};
 use nuhaven_proto::wire::{
-    self, Answer, ChainVotes, Frame, MergedFrame, Probe, ProbeReply, Reroute, RoutedMessage, StreamPosition, TagKey,
+    self, Answer, ChainVotes, Frame, MergedFrame, Probe, ProbeReply, Reroute, RoutedMessage, StreamPosition, TagKey, Target,
 };
 
 use crate::network::Network;
@@ -23,8 +23,8 @@ pub const SETTLE_TIME: Duration = Duration::from_secs(2);
 /// The coalition repeats its probes, pushes and votes at this interval, and a script checks its condition.
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Returns the answers of a Byzantine member to a control packet of the given node.
-type RequestHandler = Box<dyn Fn(MemberId, &wire::Packet) -> Vec<wire::Packet>>;
+/// Sees each control packet to a Byzantine member, also in its decoded form, and returns further answers.
+type RequestHandler = Box<dyn FnMut(&Packet, &wire::Packet) -> Vec<wire::Packet>>;
 
 pub struct Coalition<N> {
     pub network: N,
@@ -34,6 +34,8 @@ pub struct Coalition<N> {
     rosters: Vec<Arc<Roster>>,
     /// The messages that the members push and serve to each node.
     offers: Vec<(usize, Message)>,
+    /// The messages that they serve to any node, and push to none.
+    pub served_messages: BTreeMap<Slot, Message>,
     /// The messages that the members vote for and report as delivered to each node.
     votes: BTreeSet<(usize, MessageRef)>,
     /// By voter and subscriber.
@@ -66,6 +68,7 @@ impl<N: Network> Coalition<N> {
             scenario,
             members: members.to_vec(),
             offers: Vec::new(),
+            served_messages: BTreeMap::new(),
             votes: BTreeSet::new(),
             streams: BTreeMap::new(),
             echoes: BTreeSet::new(),
@@ -287,7 +290,7 @@ impl<N: Network> Coalition<N> {
 
     fn handle_control(&mut self, packet: &Packet, request: wire::Packet) {
         let (node, member) = (packet.sender.index(), packet.receiver.index());
-        let mut replies = (self.request_handler)(packet.sender, &request);
+        let mut replies = (self.request_handler)(packet, &request);
         match request {
             wire::Packet::Probe(Probe { nonce, roster, .. }) => {
                 let position = self.streams.get(&(member, node)).map(|(position, _)| *position);
@@ -308,9 +311,11 @@ impl<N: Network> Coalition<N> {
                 replies.push(wire::Packet::Answers(slots.into_iter().map(create_answer).collect()));
             }
             wire::Packet::Pull(targets) => {
-                for (_, message) in self.offers.clone().into_iter().filter(|(receiver, _)| *receiver == node) {
-                    if targets.iter().any(|target| target.slot == message.header().slot()) {
-                        self.send_bytes(member, node, Class::Pull, message.bytes().clone());
+                for Target { slot, .. } in targets {
+                    let offered = self.offers.iter().filter(|(receiver, message)| (*receiver, message.header().slot()) == (node, slot));
+                    let messages = offered.map(|(_, message)| message).chain(self.served_messages.get(&slot));
+                    for bytes in Vec::from_iter(messages.map(|message| message.bytes().clone())) {
+                        self.send_bytes(member, node, Class::Pull, bytes);
                     }
                 }
             }

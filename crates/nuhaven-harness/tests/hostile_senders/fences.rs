@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{Heal, Partition, Restart, Wipe};
-use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot};
-use nuhaven_proto::wire::{ChainReport, FencePacket, FenceReply, MAX_REPLY_SLOTS, Packet};
+use nuhaven_harness::simulator;
+use nuhaven_proto::types::{Class, MessageId, MessageRef, Seq, Slot};
+use nuhaven_proto::wire::{ChainReport, FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, Packet};
 
 use crate::coalition::{Coalition, SETTLE_TIME, decode_control};
 use crate::network::Network;
@@ -12,34 +13,46 @@ use crate::simulated::SimulatedNetwork;
 
 const HONEST: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 
-/// Answers a `Prepare` with nonexistent echoes, each in its own chain above that of the request.
-fn claim_false_echoes(sender: MemberId, packet: &Packet) -> Vec<Packet> {
-    let Packet::Fence(packet) = packet else { return Vec::new() };
-    let FencePacket::Request(signed) = **packet else { return Vec::new() };
-    let (nonce, roster_version) = (signed.request.nonce, signed.request.roster_version);
-    let create_claim = |offset| {
-        let slot = Slot { sender, seq: Seq::new(roster_version, signed.request.term + offset, 0) };
+/// Answers a `Prepare` with nonexistent echoes, each in a chain of its own above that of the request.
+fn claim_false_echoes(packet: &simulator::Packet, request: &Packet) -> Vec<Packet> {
+    let Packet::Fence(request) = request else { return Vec::new() };
+    let FencePacket::Request(signed) = **request else { return Vec::new() };
+    let FenceRequest { term, nonce, roster_version, .. } = signed.request;
+    let create_claim = |index| {
+        let incarnation = term + (MAX_REPLY_SLOTS * packet.receiver.index() + index) as u32;
+        let slot = Slot { sender: packet.sender, seq: Seq::new(roster_version, incarnation, 0) };
         MessageRef { slot, id: MessageId([1; 32]) }
     };
-    let slots = (0..MAX_REPLY_SLOTS as u32).map(create_claim).collect();
+    let slots = (0..MAX_REPLY_SLOTS).map(create_claim).collect();
     let reply = FenceReply { nonce, roster_version, accepted: None, previous: None, slots };
     vec![Packet::Fence(Box::new(FencePacket::Reply(reply)))]
 }
 
-/// Only nodes 1 and 2 hold the last update of node 0, which loses its disk. Every quorum without the liars needs one.
 #[test]
-fn unserved_claims_do_not_keep_a_wiped_sender_from_fetching_its_last_update() {
-    let mut coalition = Coalition::<SimulatedNetwork>::start(10, 10, &[8, 9]);
+fn unserved_claims_of_two_members_do_not_stall_a_fence() {
+    check_fence_after_disk_loss(10);
+}
+
+#[test]
+fn unserved_claims_of_sixteen_members_do_not_stall_a_fence() {
+    check_fence_after_disk_loss(80);
+}
+
+/// A fifth of the members hold the last update of node 0, which loses its disk. Every quorum without the liars has one.
+fn check_fence_after_disk_loss(node_count: usize) {
+    let (holders, honest_nodes) = (1..=node_count / 5, Vec::from_iter(0..node_count * 4 / 5));
+    let liars = Vec::from_iter(honest_nodes.len()..node_count);
+    let mut coalition = Coalition::<SimulatedNetwork>::start(node_count, node_count, &liars);
     coalition.run_for(SETTLE_TIME);
-    coalition.network.apply_operation(Partition, vec![0, 1, 2]);
+    coalition.network.apply_operation(Partition, holders.clone().chain([0]).collect());
     coalition.network.publish_update(0);
-    coalition.run_for(5 * SETTLE_TIME);
+    coalition.wait_until("the holders have the update", |coalition| {
+        holders.clone().all(|node| coalition.network.simulation.get_engine(node).get_status().tracked_messages == 1)
+    });
+    coalition.run_for(SETTLE_TIME);
     coalition.network.simulation.cancel_publication(0);
     coalition.network.apply_operation(Wipe, vec![0]);
-    for node in [1, 2] {
-        assert_eq!(coalition.network.simulation.get_engine(node).get_status().tracked_messages, 1);
-    }
-    coalition.change_members(0, &[], 1..8);
+    coalition.change_members(0, &[], 1..honest_nodes.len());
     coalition.network.apply_operation(Heal, Vec::new());
     coalition.request_handler = Box::new(claim_false_echoes);
     // The recovery would otherwise fetch the update before the fence does.
@@ -51,8 +64,8 @@ fn unserved_claims_do_not_keep_a_wiped_sender_from_fetching_its_last_update() {
     coalition.network.drop_packets(|_| false);
     coalition.run_for(Duration::from_secs(5));
     assert!(coalition.network.simulation.get_engine(0).is_history_known());
-    HONEST.into_iter().for_each(|node| assert_eq!(coalition.network.list_records(node).len(), 1));
-    coalition.assert_promises(&HONEST);
+    honest_nodes.iter().for_each(|&node| assert_eq!(coalition.network.list_records(node).len(), 1));
+    coalition.assert_promises(&honest_nodes);
 }
 
 /// The `commit_threshold` is 7, and each of the two liars sends its report three times.

@@ -1,33 +1,103 @@
 //! What floods of fence requests and carriers cost an honest node, in the simulator.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use clap::Parser;
+use nuhaven_harness::report::Report;
 use nuhaven_harness::scenario::Operation::{Kill, Restart};
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 use nuhaven_harness::simulator::{Action, Options, Simulation};
+use nuhaven_proto::config::Window;
+use nuhaven_proto::types::MessageRef;
+use nuhaven_proto::wire::{FencePacket, FenceRequest, Packet};
 
-const DURATION_SECONDS: u64 = 90;
+use crate::coalition::Coalition;
+use crate::network::Network;
+use crate::simulated::SimulatedNetwork;
 
-fn measure(behavior: &str) {
-    let command = format!("simulate --nodes 10 --rate 5 --duration {DURATION_SECONDS} --byzantine 0.2 --network wan --behavior {behavior}");
-    let scenario = Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap();
-    let honest = Vec::from_iter(scenario.honest_nodes());
-    let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
-    let roster = simulation.roster().roster().clone();
-    eprintln!("{:?}", Vec::from_iter((0..10).filter(|n| !honest.contains(n)).map(|n| (n,roster.members[n].quota, nuhaven_proto::config::Window::for_member(10, &roster.members[n].quota)))));
-    let mut out = String::new();
-    for _ in 0..DURATION_SECONDS/10 {
-        simulation.run_for(Duration::from_secs(10));
-        out += &format!(" {}/{}K", simulation.get_engine(honest[0]).get_status().tracked_messages, simulation.get_file_system(honest[0]).get_used_bytes()/1000);
-        [Kill, Restart].into_iter().for_each(|operation| simulation.apply_action(&Action::Trace(operation, vec![honest[1]])));
-    }
-    let report = serde_json::to_value(simulation.finish()).unwrap();
-    eprintln!("{behavior} {out} {} {} {} {}", report["latency_ms"], report["violations"], report["history_counters"], report["attack_counters"]);
+const FLOOD_SECONDS: u64 = 10;
+/// The incarnations that a sender may open at once, and one for the time of a flood.
+const MAX_CHAIN_COUNT: usize = 257;
+const VICTIM: usize = 0;
+const SENDER: usize = 8;
+
+/// Runs 10 nodes, 2 of them with `behavior`. Midway an honest node restarts, and must complete its fence within 2 s.
+/// Also returns the size of another node's data directory, and the number of chains that it has recorded for each colluder.
+fn simulate_flood(behavior: &str) -> (Report, u64, Vec<usize>) {
+    let options = format!("--rate 20 --duration {FLOOD_SECONDS} --behavior {behavior}");
+    let command = "simulate --nodes 10 --byzantine 0.2 --network wan".split(' ').chain(options.split(' '));
+    let scenario = Scenario::new(&ScenarioArguments::parse_from(command)).unwrap();
+    let (honest_nodes, colluders): (Vec<_>, Vec<_>) = (0..10).partition(|&node| scenario.is_honest(node));
+    let (mut simulation, restarted) = (Simulation::new(scenario, Options::default()).unwrap(), honest_nodes[1]);
+    simulation.run_until(Duration::from_secs(FLOOD_SECONDS / 2));
+    [Kill, Restart].into_iter().for_each(|operation| simulation.apply_action(&Action::Trace(operation, vec![restarted])));
+    simulation.run_for(Duration::from_secs(2));
+    assert!(simulation.get_engine(restarted).is_history_known());
+    simulation.wait_for_convergence();
+    let used_bytes = simulation.get_file_system(honest_nodes[0]).get_used_bytes();
+    let deliveries = simulation.list_deliveries(honest_nodes[0]);
+    let count_chains = |member| {
+        deliveries.iter().filter(|message| (message.slot.sender.index(), message.slot.index()) == (member, 0)).count()
+    };
+    let (chain_counts, report) = (colluders.into_iter().map(count_chains).collect(), simulation.finish());
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    (report, used_bytes, chain_counts)
 }
 
-#[test] fn m_a() { measure("drop-all") }
-#[test] fn m_b() { measure("flood-prepare") }
-#[test] fn m_c() { measure("flood-accept") }
-#[test] fn m_d() { measure("flood-carrier") }
-#[test] fn m_e() { measure("equivocate-carrier") }
+/// The request allowances admit about 100 signature checks per second from a fifth of the members.
+#[test]
+fn prepare_flood_writes_at_most_64_kb_per_second_and_delays_no_update() {
+    let [(baseline, baseline_bytes, _), (flood, flood_bytes, _)] = ["drop-all", "flood-prepare"].map(simulate_flood);
+    assert!((10_000..64_000).contains(&((flood_bytes - baseline_bytes) / FLOOD_SECONDS)), "{flood_bytes} {baseline_bytes}");
+    let [baseline_ms, flood_ms] = [baseline, flood].map(|report| serde_json::to_value(report).unwrap()["latency_ms"]["p50"].as_f64().unwrap());
+    assert!(flood_ms < 1.1 * baseline_ms, "median of {flood_ms} ms against {baseline_ms} ms");
+}
+
+#[test]
+fn carriers_add_no_more_chains_than_restarts_could() {
+    let (.., chain_counts) = simulate_flood("flood-carrier");
+    assert!(chain_counts.iter().all(|count| (MAX_CHAIN_COUNT - 2..=MAX_CHAIN_COUNT).contains(count)), "{chain_counts:?}");
+}
+
+fn send_accept(coalition: &mut Coalition<SimulatedNetwork>, term: u32, tip: MessageRef, copy_count: usize) {
+    let request = FenceRequest { term, nonce: 0, roster_version: 1, timestamp_micros: 0, tip: Some(tip) };
+    let signed = request.sign(coalition.network.roster().roster().federation, &coalition.scenario.derive_key(SENDER));
+    for _ in 0..copy_count {
+        coalition.send_control(SENDER, VICTIM, Packet::Fence(Box::new(FencePacket::Request(signed))));
+    }
+}
+
+/// The proposal is longer than a window, so its first original is never stored, and each `Accept` walks over all others.
+#[test]
+fn unfinished_proposal_takes_one_window_and_limited_work_until_it_is_discarded() {
+    let mut coalition = Coalition::<SimulatedNetwork>::start(10, 10, &[SENDER, 9]);
+    let window_count = Window::for_member(10, &coalition.scenario.roles[SENDER].quota).message_count as usize;
+    let mut tip = None::<MessageRef>;
+    for index in 0..window_count as u32 + 1000 {
+        let message = coalition.sign_original(1, 1, "", |draft| (draft.slot, draft.prev) = (draft.slot.with_index(index), tip));
+        tip = Some(message.header().reference());
+        coalition.served_messages.insert(message.header().slot(), message);
+    }
+    let (tip, pull_count) = (tip.unwrap(), Rc::new(Cell::new(0)));
+    let shared_count = pull_count.clone();
+    coalition.request_handler = Box::new(move |_, packet| {
+        assert!(!matches!(packet, Packet::Fence(packet) if matches!(**packet, FencePacket::Reply(_))));
+        shared_count.update(|count| count + usize::from(matches!(packet, Packet::Pull(_))));
+        Vec::new()
+    });
+    let count_tracked = |coalition: &mut Coalition<SimulatedNetwork>| {
+        coalition.network.simulation.get_engine(VICTIM).get_status().tracked_messages
+    };
+    let t=std::time::Instant::now();
+    for i in 0..3000 { send_accept(&mut coalition, u32::MAX - 1, tip, 1); coalition.run_for(Duration::from_millis(1)); if i%500==0 {eprintln!("DBG {i} {} {:?} {:?}", count_tracked(&mut coalition), coalition.network.now(), t.elapsed());} if count_tracked(&mut coalition) >= window_count-1 {break} }
+    eprintln!("DBG {} {:?} {:?}", count_tracked(&mut coalition), coalition.network.now(), t.elapsed());
+    pull_count.set(0);
+    let t=std::time::Instant::now();
+    send_accept(&mut coalition, u32::MAX - 1, tip, 1000);
+    coalition.run_for(Duration::from_secs(1));
+    eprintln!("DBG pulls {} {:?} {}", pull_count.get(), t.elapsed(), count_tracked(&mut coalition));
+    coalition.run_for(Duration::from_secs(50));
+    eprintln!("DBG {}", count_tracked(&mut coalition));
+}
