@@ -205,7 +205,10 @@ impl Attack for CarriedEquivocation {
             self.pairs.drain(..self.pairs.len().saturating_sub(MAX_PAIR_COUNT));
         } else {
             let pair = &self.pairs[context.rng.random_range(0..self.pairs.len())];
-            let original = (&pair[usize::from(context.rng.random_ratio(3, 4))], context.rng.random());
+            // The attack saves the second originals for a roster change, unless the workload is about to end.
+            let is_due = pair[0].header().slot().seq.roster_version() < context.roster.version
+                || context.get_elapsed() > context.coalition.duration * 2 / 3;
+            let original = (&pair[usize::from(is_due)], context.rng.random());
             let carriers = sign_carriers(context, &[original]);
             context.counters.increment("equivocating_carriers");
             self.votes.publish_messages(context, carriers);

@@ -35,8 +35,8 @@ fn strand_first_version<N: Network>() -> (Coalition<N>, [Message; 2]) {
 
 fn echoes_block_a_second_id_across_a_small_step_and_a_restart<N: Network>() {
     let (mut coalition, [first, second]) = strand_first_version::<N>();
-        [Kill, Restart].into_iter().for_each(|operation| coalition.network.apply_operation(operation, HONEST.to_vec()));
-        coalition.wait_until_up_to_date(HONEST);
+    [Kill, Restart].into_iter().for_each(|operation| coalition.network.apply_operation(operation, HONEST.to_vec()));
+    coalition.wait_until_up_to_date(HONEST);
     for (term_index, is_renumbered) in [(2, false), (3, true)] {
         let carrier = coalition.sign_carrier(term_index, &second, is_renumbered);
         coalition.support_message(&carrier, HONEST);

@@ -12,7 +12,7 @@ use nuhaven_proto::roster::Roster;
 use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Seq, Slot, Votes};
 use nuhaven_proto::wire::{
-    self, Answer, ChainVotes, Frame, MergedFrame, Probe, ProbeReply, Reroute, RoutedMessage, StreamPosition, TagKey, Target,
+    self, Answer, ChainVotes, Frame, MergedFrame, Probe, ProbeReply, Reroute, RoutedMessage, StreamPosition, TagKey,
 };
 
 use crate::network::Network;
@@ -34,8 +34,6 @@ pub struct Coalition<N> {
     rosters: Vec<Arc<Roster>>,
     /// The messages that the members push and serve to each node.
     offers: Vec<(usize, Message)>,
-    /// The messages that they serve to any node, and push to none.
-    pub served_messages: BTreeMap<Slot, Message>,
     /// The messages that the members vote for and report as delivered to each node.
     votes: BTreeSet<(usize, MessageRef)>,
     /// By voter and subscriber.
@@ -68,7 +66,6 @@ impl<N: Network> Coalition<N> {
             scenario,
             members: members.to_vec(),
             offers: Vec::new(),
-            served_messages: BTreeMap::new(),
             votes: BTreeSet::new(),
             streams: BTreeMap::new(),
             echoes: BTreeSet::new(),
@@ -86,6 +83,8 @@ impl<N: Network> Coalition<N> {
         self.rosters.push(self.network.roster().roster().clone());
         let members = self.members.iter().copied().filter(|member| !revoked.contains(member));
         nodes.into_iter().chain(members).for_each(|node| self.network.apply_roster(node));
+        // A simulated node has yet to sync the roster.
+        self.run_round();
     }
 
     /// Signs the first original of the term with this `term_index`, with `text` as its payload, after `edit`.
@@ -227,7 +226,7 @@ impl<N: Network> Coalition<N> {
         self.send_bytes(member, node, Class::Control, packet.encode());
     }
 
-    fn send_bytes(&mut self, member: usize, node: usize, class: Class, bytes: Bytes) {
+    pub fn send_bytes(&mut self, member: usize, node: usize, class: Class, bytes: Bytes) {
         let [sender, receiver] = [member, node].map(|index| MemberId(index as u16));
         self.network.send_packet(Packet { sender, receiver, class, bytes });
     }
@@ -311,11 +310,9 @@ impl<N: Network> Coalition<N> {
                 replies.push(wire::Packet::Answers(slots.into_iter().map(create_answer).collect()));
             }
             wire::Packet::Pull(targets) => {
-                for Target { slot, .. } in targets {
-                    let offered = self.offers.iter().filter(|(receiver, message)| (*receiver, message.header().slot()) == (node, slot));
-                    let messages = offered.map(|(_, message)| message).chain(self.served_messages.get(&slot));
-                    for bytes in Vec::from_iter(messages.map(|message| message.bytes().clone())) {
-                        self.send_bytes(member, node, Class::Pull, bytes);
+                for (_, message) in self.offers.clone().into_iter().filter(|(receiver, _)| *receiver == node) {
+                    if targets.iter().any(|target| target.slot == message.header().slot()) {
+                        self.send_bytes(member, node, Class::Pull, message.bytes().clone());
                     }
                 }
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuhaven_harness::scenario::Operation::{Heal, Partition, Restart, Wipe};
+use nuhaven_harness::scenario::Operation::{Restart, Wipe};
 use nuhaven_harness::simulator;
 use nuhaven_proto::types::{Class, MessageId, MessageRef, Seq, Slot};
 use nuhaven_proto::wire::{ChainReport, FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, Packet};
@@ -44,7 +44,9 @@ fn check_fence_after_disk_loss(node_count: usize) {
     let liars = Vec::from_iter(honest_nodes.len()..node_count);
     let mut coalition = Coalition::<SimulatedNetwork>::start(node_count, node_count, &liars);
     coalition.run_for(SETTLE_TIME);
-    coalition.network.apply_operation(Partition, holders.clone().chain([0]).collect());
+    coalition
+        .network
+        .drop_packets(move |packet| packet.class > Class::Control && packet.receiver.index() > node_count / 5);
     coalition.network.publish_update(0);
     coalition.wait_until("the holders have the update", |coalition| {
         holders.clone().all(|node| coalition.network.simulation.get_engine(node).get_status().tracked_messages == 1)
@@ -53,7 +55,7 @@ fn check_fence_after_disk_loss(node_count: usize) {
     coalition.network.simulation.cancel_publication(0);
     coalition.network.apply_operation(Wipe, vec![0]);
     coalition.change_members(0, &[], 1..honest_nodes.len());
-    coalition.network.apply_operation(Heal, Vec::new());
+    coalition.wait_until_up_to_date(1..honest_nodes.len());
     coalition.request_handler = Box::new(claim_false_echoes);
     // The recovery would otherwise fetch the update before the fence does.
     coalition.network.drop_packets(|packet| packet.class == Class::Pull);
