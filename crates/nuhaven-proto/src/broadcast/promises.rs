@@ -58,6 +58,10 @@ impl Broadcast {
         slot.seq.term() < self.get_promise(slot.sender, signing_key)
     }
 
+    pub fn count_sender_versions(&self, sender: MemberId) -> usize {
+        self.chains[sender].iter().map(|chain| chain.versions.len()).sum()
+    }
+
     /// Returns the undelivered message with this node's echo that is highest by term, and then by `origin_seq`.
     pub fn find_highest_echo(&self, sender: MemberId, signing_key: [u8; 32]) -> Option<MessageRef> {
         let chains = self.chains[sender].iter().filter(|chain| chain.signing_key == Some(signing_key));

@@ -49,6 +49,12 @@ impl Engine {
         if self.get_permission() == Permission::None || self.durability.is_backlogged() {
             return;
         }
+        // Even a repeated request scans the sender's messages, and an `Accept` looks up each one.
+        let message_cost = if request.tip.is_some() { Allowances::LOOKUP_COST } else { 1 };
+        let cost = message_cost * self.broadcast.count_sender_versions(sender);
+        if sender != self.member_id && !self.try_charge(sender, cost) {
+            return;
+        }
         if self.acceptor.get_promise(sender, signing_key).is_none_or(|promise| promise.promised != signed) {
             if !self.try_verify(sender, || signed.is_valid(federation, sender, signing_key)) {
                 return;
