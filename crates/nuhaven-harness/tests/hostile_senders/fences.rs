@@ -1,10 +1,10 @@
-//! Voters that lie to an honest sender about its proposals and about what is stable.
+//! Voters that lie to an honest sender about its proposals and about what is stable, and a thief that takes its last term.
 
 use std::time::Duration;
 
-use nuhaven_harness::scenario::Operation::{Restart, Wipe};
-use nuhaven_harness::simulator;
-use nuhaven_proto::types::{Class, MessageId, MessageRef, Seq, Slot};
+use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
+use nuhaven_harness::simulator::{self, Action};
+use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_proto::wire::{ChainReport, FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, Packet};
 
 use crate::coalition::{Coalition, SETTLE_TIME, decode_control};
@@ -99,5 +99,34 @@ fn false_reports_count_once_toward_the_stability_of_a_link() {
     coalition.run_for(SETTLE_TIME);
     HONEST.into_iter().for_each(|node| assert_eq!(coalition.network.list_records(node).len(), 2));
     coalition.network.drop_packets(|_| false);
+    coalition.assert_promises(&HONEST);
+}
+
+#[test]
+fn new_key_publishes_after_a_thief_has_used_the_highest_term() {
+    const RESTART_COUNT: usize = 9;
+    let mut coalition = Coalition::<SimulatedNetwork>::start(10, 10, &[8, 9]);
+    coalition.network.simulation.apply_action(&Action::StealKey { node: 0 });
+    let (federation, term) = (coalition.network.roster().roster().federation, u32::MAX - 1);
+    let prepare = FenceRequest { term, nonce: 0, roster_version: 1, timestamp_micros: 0, tip: None };
+    let prepare = FencePacket::Request(prepare.sign(federation, &coalition.scenario.derive_key(0)));
+    (1..8).for_each(|node| coalition.send_control(0, node, Packet::Fence(Box::new(prepare.clone()))));
+    let slot = Slot { sender: MemberId(0), seq: Seq::new(1, term + 1, 0) };
+    let forged = coalition.sign_original(1, 0, "an update of the thief", |draft| draft.slot = slot);
+    coalition.support_message(&forged, HONEST);
+    coalition.wait_for_record(&forged, HONEST);
+    coalition.withdraw_support();
+    assert!(coalition.network.simulation.get_engine(0).get_send_error().is_some());
+
+    coalition.network.simulation.apply_action(&Action::RotateKey { node: 0 });
+    (1..10).for_each(|node| coalition.network.apply_roster(node));
+    for restart_count in 1..=RESTART_COUNT {
+        let outage = if restart_count == RESTART_COUNT { Wipe } else { Kill };
+        [outage, Restart].into_iter().for_each(|operation| coalition.network.apply_operation(operation, vec![0]));
+        coalition.network.publish_update(0);
+        coalition.wait_until(&format!("the update after restart {restart_count} is recorded"), |coalition| {
+            HONEST.into_iter().all(|node| coalition.network.list_records(node).len() == 1 + restart_count)
+        });
+    }
     coalition.assert_promises(&HONEST);
 }

@@ -78,7 +78,7 @@ fn send_accept(coalition: &mut Coalition<SimulatedNetwork>, tip: MessageRef, cop
     }
 }
 
-/// The proposal is longer than a window, so its first original is never stored, and each `Accept` walks over all others.
+/// The proposal is longer than a window, and its first original is withheld. An `Accept` then walks over all stored ones.
 #[test]
 fn unfinished_proposal_takes_one_window_and_limited_work_until_it_is_discarded() {
     let mut coalition = Coalition::<SimulatedNetwork>::start(10, 10, &[SENDER, 9]);
@@ -102,19 +102,16 @@ fn unfinished_proposal_takes_one_window_and_limited_work_until_it_is_discarded()
         coalition.network.simulation.get_engine(VICTIM).get_status().tracked_messages
     };
     // One pull admits all of the chain.
-    for messages in proposal.rchunks(1000) {
+    for messages in proposal[1..].chunks(1000) {
         send_accept(&mut coalition, tip, 1);
         coalition.run_for(Duration::from_millis(1));
-        messages
-            .iter()
-            .rev()
-            .for_each(|message| coalition.send_bytes(SENDER, VICTIM, Class::Pull, message.bytes().clone()));
+        messages.iter().for_each(|message| coalition.send_bytes(SENDER, VICTIM, Class::Pull, message.bytes().clone()));
     }
     coalition.run_for(Duration::from_secs(5));
     assert_eq!(count_tracked(&mut coalition), window_count);
 
     pull_count.set(0);
-    send_accept(&mut coalition, tip, 1000);
+    send_accept(&mut coalition, proposal[window_count].header().reference(), 1000);
     coalition.run_for(Duration::from_secs(1));
     assert!((1..=3).contains(&pull_count.get()), "{} walks over the proposal within 1 s", pull_count.get());
     coalition.run_for(Duration::from_secs(45));
