@@ -10,10 +10,11 @@ use arbitrary::Arbitrary;
 use bytes::Bytes;
 use nuhaven_fuzz::{AUTHORITY_SEED, KEYS, MEMBER_COUNT, ROSTERS, select_seq};
 use nuhaven_proto::engine::{
-    Engine, Event, Link, NodeState, Output, Protocol, PublishRequest, Settings, Setup, UpdateState, UpdateStatus,
+    Engine, Event, Link, Output, Protocol, PublishRequest, Settings, Setup, UpdateState, UpdateStatus,
 };
 use nuhaven_proto::message::{CarrierDraft, Content, Draft, Header, Message, Prior};
 use nuhaven_proto::roster::RosterHistory;
+use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{
     Class, EmptyQueues, KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot, Transmit, Votes,
 };
@@ -27,6 +28,7 @@ use nuhaven_store::{Config, Flusher, MemoryFileSystem};
 const BYZANTINE: MemberId = MemberId(MEMBER_COUNT as u16 - 1);
 const CLASSES: [Class; 5] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull];
 const MAX_STEP_COUNT: usize = 48;
+const POLLS_PER_DELIVERY: usize = 6;
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
 
 /// `prev`, `tip`, `reference` and `link` are indexes of earlier messages.
@@ -45,6 +47,11 @@ enum Step<'a> {
         prev: u8,
         body: Body,
         route_and_nonce: Option<(u16, u32)>,
+    },
+    /// Like `SendSigned`, but in the first slot of a new term, and on the route of each receiver.
+    OpenTerm {
+        excluded_receiver: Option<u8>,
+        body: Body,
     },
     SendFenceRequest {
         receiver_mask: u8,
@@ -166,11 +173,12 @@ struct Network<'a> {
 }
 
 impl<'a> Network<'a> {
-    /// Returns a network whose members have recovered.
+    /// Returns a network whose members have completed their fences.
     fn new() -> Self {
         let mut network = Self::default();
         (0..MEMBER_COUNT).for_each(|node| network.start_node(node));
-        while network.nodes.iter().any(|(engine, _)| engine.state() != NodeState::Ready) {
+        network.nodes.iter_mut().for_each(|(engine, _)| engine.request_fence());
+        while !network.nodes.iter().all(|(engine, _)| engine.is_history_known()) {
             network.poll_nodes();
         }
         network
@@ -193,7 +201,12 @@ impl<'a> Network<'a> {
     }
 
     fn get_reference(&self, index: u8) -> Option<MessageRef> {
-        self.references.get(usize::from(index % 16)).copied()
+        self.references.get(usize::from(index) % (self.references.len() + 1)).copied()
+    }
+
+    fn add_signed_message(&mut self, message: Message) {
+        self.references.push(message.header().reference());
+        self.signed_messages.push(message);
     }
 
     fn sign_body(&self, seq: Seq, prev: Option<MessageRef>, body: Body) -> Option<Message> {
@@ -207,7 +220,7 @@ impl<'a> Network<'a> {
                 Draft { federation, slot, prev, prior, content, ..Draft::default() }.sign(key).ok()
             }
             Body::Carrier { original, is_renumbered } => {
-                let original = self.signed_messages.get(usize::from(original % 4))?;
+                let original = self.signed_messages.get(usize::from(original) % self.signed_messages.len().max(1))?;
                 CarrierDraft { seq, prev, is_renumbered, original }.sign(key).ok()
             }
         }
@@ -236,27 +249,36 @@ impl<'a> Network<'a> {
     }
 
     fn run_step(&mut self, step: Step<'a>) {
-        let key = &KEYS[BYZANTINE.index()];
         match step {
             Step::SendRaw { receiver_mask, class_index, bytes } => {
                 self.send_packet(receiver_mask, class_index, &Bytes::copy_from_slice(bytes))
             }
             Step::SendSigned { receiver_mask, class_index, seq, prev, body, route_and_nonce } => {
                 if let Some(message) = self.sign_body(select_seq(seq), self.get_reference(prev), body) {
-                    let MessageRef { slot, id } = message.header().reference();
-                    self.references.push(MessageRef { slot, id });
-                    self.signed_messages.push(message.clone());
-                    let sign_reroute =
-                        |(route, nonce)| Box::new(Reroute::sign(key, slot.seq.roster_version(), id, route, nonce));
-                    let routed = RoutedMessage { message, reroute: route_and_nonce.map(sign_reroute) };
-                    self.send_packet(receiver_mask, class_index, &routed.encode());
+                    self.send_packet(receiver_mask, class_index, &encode_routed(&message, route_and_nonce));
+                    self.add_signed_message(message);
                 }
+            }
+            Step::OpenTerm { excluded_receiver, body } => {
+                let roster = self.nodes[BYZANTINE.index()].0.rosters().current().roster().clone();
+                let term = u32::MAX - 1 - 2 * (MAX_STEP_COUNT - self.signed_messages.len()) as u32;
+                let seq = Seq::new(roster.version, term + u32::from(matches!(body, Body::Original { .. })), 0);
+                let Some(message) = self.sign_body(seq, None, body) else { return };
+                for receiver in
+                    (0..BYZANTINE.0).filter(|&member| Some(member as u8) != excluded_receiver.map(|index| index % 4))
+                {
+                    let route = Topology::new(&roster).get_home_route(MemberId(receiver)) as u16;
+                    self.send_packet(1 << receiver, Class::Push as u8, &encode_routed(&message, Some((route, 0))));
+                }
+                self.add_signed_message(message);
+                (0..POLLS_PER_DELIVERY).for_each(|_| self.poll_nodes());
             }
             Step::SendFenceRequest { receiver_mask, seq, nonce, tip } => {
                 let (seq, nonce, tip) = (select_seq(seq), nonce.into(), self.get_reference(tip));
                 let (term, roster_version) = (seq.incarnation(), seq.roster_version());
                 let request = FenceRequest { term, nonce, roster_version, timestamp_micros: 0, tip };
-                let packet = FencePacket::Request(request.sign(ROSTERS.current().roster().federation, key));
+                let packet =
+                    FencePacket::Request(request.sign(ROSTERS.current().roster().federation, &KEYS[BYZANTINE.index()]));
                 self.send_control(receiver_mask, Packet::Fence(Box::new(packet)));
             }
             Step::SendFenceAnswer { receiver, is_refusal, proofs, claims } => {
@@ -359,6 +381,12 @@ impl<'a> Network<'a> {
             }
         }
     }
+}
+
+fn encode_routed(message: &Message, route_and_nonce: Option<(u16, u32)>) -> Bytes {
+    let (key, MessageRef { slot, id }) = (&KEYS[BYZANTINE.index()], message.header().reference());
+    let sign_reroute = |(route, nonce)| Box::new(Reroute::sign(key, slot.seq.roster_version(), id, route, nonce));
+    RoutedMessage { message: message.clone(), reroute: route_and_nonce.map(sign_reroute) }.encode()
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
