@@ -81,6 +81,7 @@ fn sender_stops_after_a_message_in_a_higher_term_and_continues_after_a_restart()
         run.run_for(2 * TOTALITY_MS);
         run.assert_publications(1..10, &expected);
         assert_eq!(run.get_publication(1, expected[1]).header.prior(), Some(forged));
-        run.finish(&[3]);
+        // The forged message forks the history, so the wiped node may get the first update late.
+        run.finish(&[1, 3]);
     });
 }
