@@ -370,7 +370,13 @@ impl Engine {
             Packet::Unsubscribe(kind) => self.announcer.unsubscribe(peer, kind),
             Packet::Query(slots) => self.handle_query(peer, slots),
             Packet::ChainQuery(intervals) => self.handle_chain_query(peer, &intervals),
-            Packet::Pull(targets) => self.handle_pull(peer, targets, Extent::Message),
+            Packet::Pull(targets) => {
+                // A voter pulls one range of missing originals per `Accept` that it gets.
+                if targets.iter().any(|target| target.slot.sender == self.member_id) {
+                    self.proposer.expedite_retry(peer);
+                }
+                self.handle_pull(peer, targets, Extent::Message)
+            }
             Packet::HeaderPull(targets) => self.handle_pull(peer, targets, Extent::Header),
             Packet::Search(search) => self.handle_search(peer, search),
             Packet::Holdings(holdings) => self.searches.handle_holdings(peer, &holdings),

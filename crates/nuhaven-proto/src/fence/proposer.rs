@@ -138,7 +138,7 @@ impl Proposer {
         Some((request, members))
     }
 
-    /// Sends the request again at once if `member`, which has just become ready, has not answered it.
+    /// Sends the request again at once if `member`, which may now be able to answer, has not answered it.
     pub fn expedite_retry(&mut self, member: MemberId) {
         self.unanswered.entry(member).and_modify(|retry| *retry = Retry::default());
     }
