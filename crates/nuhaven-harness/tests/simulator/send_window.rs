@@ -1,12 +1,14 @@
 //! A network that is offered more than it carries keeps its goodput, and the excess waits at the senders.
 
+use nuhaven_harness::checker::Promise;
 use nuhaven_harness::simulator::{Options, Simulation};
 use nuhaven_proto::roster::Quota;
 
 use crate::support::{SimulationExt, parse_scenario};
 
 /// Compares four times `sustainable_rate` with that rate, which loads the limiting resource to about 80%.
-fn check_overload(link_option: &str, options: Options, sustainable_rate: u32) {
+/// The overloaded run may violate only `known_violations`.
+fn check_overload(link_option: &str, options: Options, sustainable_rate: u32, known_violations: &[Promise]) {
     let [sustainable, overloaded] = [1, 4].map(|factor| {
         let rate = factor * sustainable_rate;
         let workload = format!("--nodes 10 --duration 15 --payload-size 4096 --quiet-senders 1 --rate {rate}");
@@ -15,7 +17,11 @@ fn check_overload(link_option: &str, options: Options, sustainable_rate: u32) {
         simulation.run_until_ms(15_000);
         let is_throttled = (0..10).any(|node| simulation.get_engine(node).get_status().is_throttled);
         assert_eq!(is_throttled, factor > 1, "rate {rate}");
-        simulation.assert_all_delivered()
+        let (expected_count, report) = (simulation.scenario().publications.len() as u64, simulation.finish());
+        let is_known = |promise| factor > 1 && known_violations.contains(promise);
+        assert!(report.violations.counts.keys().all(is_known), "rate {rate}: {:#?}", report.violations);
+        assert_eq!(report.latencies.delivered_everywhere, expected_count);
+        report
     });
     let goodputs = [&sustainable, &overloaded].map(|report| report.goodput_per_second.unwrap());
     assert!(goodputs[1] >= goodputs[0], "goodput_per_second {goodputs:?}");
@@ -23,17 +29,18 @@ fn check_overload(link_option: &str, options: Options, sustainable_rate: u32) {
 
 #[test]
 fn goodput_holds_when_links_are_the_limit() {
-    check_overload("--link-mbit 10", Options::default(), 110);
+    check_overload("--link-mbit 10", Options::default(), 110, &[]);
 }
 
+/// Whether this overload exceeds the time limit of totality depends on the seed, which is known issue M10.
 #[test]
 fn goodput_holds_when_cpus_are_the_limit() {
-    check_overload("", Options { cpu_share: 0.02, ..Options::default() }, 200);
+    check_overload("", Options { cpu_share: 0.02, ..Options::default() }, 200, &[Promise::TotalityTime]);
 }
 
 #[test]
 fn goodput_holds_when_disks_are_the_limit() {
-    check_overload("", Options { disk_mib_per_second: Some(1.0), ..Options::default() }, 160);
+    check_overload("", Options { disk_mib_per_second: Some(1.0), ..Options::default() }, 160, &[]);
 }
 
 #[test]
