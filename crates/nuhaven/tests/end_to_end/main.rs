@@ -20,6 +20,7 @@ mod search;
 mod stale_roster;
 mod start_up;
 mod starting_points;
+mod storage;
 mod support;
 mod testnet;
 mod verify;
