@@ -193,7 +193,7 @@ pub struct Statistics {
     pub written_bytes: u64,
 }
 
-/// The result of [`crate::verify`].
+/// The result of [`crate::verify()`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct VerifyReport {
     pub disk_bytes: u64,

@@ -17,11 +17,12 @@ use crate::blob::is_blob;
 use crate::block::Block;
 use crate::checkpoint::{Snapshot, StoredCheckpoint};
 use crate::entry::{LegacyDelivery, StoredEntry};
+use crate::floors::Floors;
 use crate::index::terms::HeaderTerms;
 use crate::key_file::{KeyFile, LEGACY_ENTRIES_PER_BLOCK};
 use crate::key_horizon::WallClock;
 use crate::record::{Location, LogRecord, ORIGIN_BITS, PermanentRecord, decode_sequence, packed_reference};
-use crate::state::{Checkpoint, Epoch, Floors, Segment};
+use crate::state::{Checkpoint, Epoch, Segment};
 use crate::version_map::StoredVersion;
 
 type Digest = [u8; 32];

@@ -8,10 +8,11 @@ use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Slot};
 
 use crate::block::FORMAT_VERSION;
 use crate::entry::{StoredDelivery, StoredEntry};
+use crate::floors::Floors;
 use crate::index::Key;
 use crate::lookup_queue::QueuedLookup;
 use crate::shared::{Loaded, Shared, extract_message};
-use crate::state::{Floors, Segment, State};
+use crate::state::{Segment, State};
 use crate::{Cursor, Delivery, Follower, ReadError, Statistics, StoreError, legacy};
 
 /// It shows records and gaps, and omits repeats and gaps over recorded updates. A record is *visible* under the slot of its original, and a gap under its

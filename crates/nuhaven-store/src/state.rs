@@ -1,10 +1,7 @@
 //! The fold of all durable records. Replay and the flusher change it through the same functions.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::{
-    ops::{Range, RangeInclusive},
-    sync::Arc,
-};
+use std::collections::BTreeMap;
+use std::{ops::Range, sync::Arc};
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::Message;
@@ -16,20 +13,20 @@ use crate::blob::to_blob_reference;
 use crate::block::{BlockFile, FORMAT_VERSION, FRAME_SIZE};
 use crate::checkpoint::Snapshot;
 use crate::entry::{StoredDelivery, StoredEntry};
+use crate::floors::Floors;
 use crate::index::recent::RecentIndexes;
 use crate::index::terms::{Term, list_header_terms};
 use crate::index::word_filter::WordFilter;
 use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, postings::Postings, run::Run, table};
 use crate::key_file::{KeyEntry, KeyFile};
 use crate::key_horizon::WallClock;
+use crate::message_cache::MessageCache;
 use crate::record::{CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, to_mirror_reference};
 use crate::tail::Tail;
 use crate::values::Values;
 use crate::version_map::{StoredVersion, VersionMap};
 use crate::{Cursor, FileId, legacy};
 
-/// The cache holds twice the size of the open messages, so that a message is still in it when it is delivered.
-const CACHE_BYTES: RangeInclusive<u64> = 12 << 20..=20 << 20;
 /// Makes a time later than any reading of the log's clock.
 const UNDATED_BIT: u64 = 1 << 63;
 
@@ -136,41 +133,6 @@ impl Segment {
     }
 }
 
-/// One more than the highest recorded index of each incarnation.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Floors(BTreeMap<Slot, u32>);
-
-impl Floors {
-    pub fn get_floor(&self, slot: Slot) -> u32 {
-        self.0.get(&slot.chain()).copied().unwrap_or(0)
-    }
-
-    pub fn contains(&self, slot: Slot) -> bool {
-        slot.index() < self.get_floor(slot)
-    }
-
-    pub fn last_slots(&self) -> impl Iterator<Item = Slot> {
-        self.0.iter().map(|(chain, floor)| chain.with_index(floor.saturating_sub(1)))
-    }
-}
-
-impl FromIterator<Slot> for Floors {
-    fn from_iter<Slots: IntoIterator<Item = Slot>>(slots: Slots) -> Self {
-        let mut floors = Self::default();
-        floors.extend(slots);
-        floors
-    }
-}
-
-impl Extend<Slot> for Floors {
-    fn extend<Slots: IntoIterator<Item = Slot>>(&mut self, slots: Slots) {
-        for slot in slots {
-            let floor = self.0.entry(slot.chain()).or_default();
-            *floor = (slot.index() + 1).max(*floor);
-        }
-    }
-}
-
 #[derive(Default)]
 pub struct State {
     pub salt: u64,
@@ -262,11 +224,7 @@ impl State {
 
     /// Adds messages that were just written, by ascending log offset.
     pub fn cache_messages(&mut self, messages: impl Iterator<Item = (u64, Message)>) {
-        let max_size =
-            (2 * self.log.open_versions.totals().message_bytes).clamp(*CACHE_BYTES.start(), *CACHE_BYTES.end());
-        // The limit falls slowly, because a commit that delivers many messages precedes the reads of all of them.
-        self.cache.max_size = (max_size as usize).max(self.cache.max_size / 16 * 15);
-        messages.for_each(|(offset, message)| self.cache.push(offset, message));
+        self.cache.push_messages(self.log.open_versions.totals().message_bytes, messages);
     }
 
     /// Applies durable records of the active segment. Returns false at one that the flusher cannot have written.
@@ -535,41 +493,5 @@ impl State {
 
     pub fn active_segment_mut(&mut self) -> &mut Segment {
         self.log.segments.last_mut().expect("a state has an active segment")
-    }
-}
-
-/// The most recently written messages, by ascending log offset. Reading one costs no system call, copy or hash.
-#[derive(Default)]
-pub struct MessageCache {
-    /// Separate from `messages`, so that a search reads few cache lines.
-    offsets: VecDeque<u64>,
-    messages: VecDeque<Message>,
-    size: usize,
-    max_size: usize,
-}
-
-impl MessageCache {
-    fn push(&mut self, offset: u64, message: Message) {
-        self.size += Self::get_cost(&message);
-        self.offsets.push_back(offset);
-        self.messages.push_back(message);
-        self.evict_before(0);
-    }
-
-    pub fn get(&self, offset: u64) -> Option<&Message> {
-        self.messages.get(self.offsets.binary_search(&offset).ok()?)
-    }
-
-    /// Evicts the messages below `min_offset`, and the oldest ones that exceed `max_size`.
-    pub fn evict_before(&mut self, min_offset: u64) {
-        while self.offsets.pop_front_if(|offset| *offset < min_offset || self.size > self.max_size).is_some()
-            && let Some(message) = self.messages.pop_front()
-        {
-            self.size -= Self::get_cost(&message);
-        }
-    }
-
-    fn get_cost(message: &Message) -> usize {
-        message.bytes().len() + 2 * size_of::<Message>()
     }
 }

@@ -51,7 +51,7 @@ impl DiskFileSystem {
         Ok(Self { is_writable: true, ..Self::open_read_only(&path)? })
     }
 
-    /// Locks an existing `directory` for [`crate::verify`].
+    /// Locks an existing `directory` for [`crate::verify()`].
     pub fn open_read_only(directory: &Path) -> Result<Self, StoreError> {
         let path = directory.to_owned();
         let directory = File::open(&path).map_err(|error| add_path(error, &path))?;

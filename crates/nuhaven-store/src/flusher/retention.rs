@@ -6,8 +6,8 @@
 use super::relocation::{MAX_COPY_RATIO, Progress};
 use super::{Flusher, Step, append::SyncPlan};
 use crate::entry::StoredEntry;
+use crate::floors::Floors;
 use crate::record::LogRecord;
-use crate::state::Floors;
 use crate::writer::Operation;
 use crate::{FileId, StoreError};
 
