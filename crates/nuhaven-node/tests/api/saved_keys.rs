@@ -269,6 +269,33 @@ fn restored_snapshot_of_a_running_node_revives_no_expired_key() {
     assert_restore_revives_no_key(false);
 }
 
+/// Node 0 is restored from a backup whose key is `first_age` old, and fetches a later use of that key. Returns the status of
+/// a lookup of the later update.
+fn look_up_later_use(first_age: Duration, has_key_timestamp: bool) -> u16 {
+    let (mut network, content, outbox_id) = create_network_with_content();
+    let mut sender = Incarnation::new(&network, 0, 1).with_format_1();
+    sender.draft.timestamp_micros = compute_timestamp_micros(first_age);
+    let first = sender.sign_content(Content { payload: "open".into(), ..content.clone() });
+    let mut key = create_saved_key(&first);
+    key.timestamp_micros = key.timestamp_micros.filter(|_| has_key_timestamp);
+    append_records(&network.nodes[0], [Record::SavedKey(key)]);
+    write_deliveries(&network.nodes[0], &[create_plain(&first)]);
+    recover_messages(&mut network, &[first, sender.with_present_time().sign_content(content)]);
+    network.nodes[0].get(&format!("/v1/outbox/{outbox_id}")).send().unwrap().status().as_u16()
+}
+
+#[test]
+fn expired_key_of_a_backup_does_not_hide_its_later_use() {
+    assert_eq!([true, false].map(|has_key_timestamp| look_up_later_use(EXPIRED_AGE, has_key_timestamp)), [200; 2]);
+}
+
+/// The holder of a stolen signing key could have signed the later message too.
+#[test]
+#[should_panic(expected = "known issue U31")]
+fn known_issue_u31_key_of_a_backup_hides_its_later_use_if_the_age_limit_is_raised() {
+    assert_eq!(look_up_later_use(Duration::from_hours(24), true), 200, "known issue U31");
+}
+
 /// Appends the records of an update that `node` has signed and delivered under release 0.6.0.
 pub fn append_saved_update(node: &Node, message: &Message) {
     append_legacy_record(node, LegacyRecord::Incarnation(message.header().slot().chain().seq));

@@ -151,15 +151,15 @@ fn data_directory_of_release_0_3_0_opens_whole() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U70")]
-fn known_issue_u70_echoed_copy_of_a_pruned_update_of_an_earlier_release_is_a_second_record() {
+#[should_panic(expected = "known issue U71")]
+fn known_issue_u71_echoed_copy_of_a_pruned_update_of_an_earlier_release_is_a_second_record() {
     let fixture = &get_fixture("0.3.0");
     let mut network = load_network(fixture);
     let roster = create_next_roster(&network, fixture);
     network.nodes.iter().for_each(|node| fs::write(&node.config.roster_file, &roster).unwrap());
     network.start_stopped_nodes();
     network.nodes[0].wait_for_delivery(&network.nodes[1].publish("last"));
-    assert_eq!(read_messages(network.nodes[0].get("/v1/deliveries?sender=node-0001")), ["last"], "known issue U70");
+    assert_eq!(read_messages(network.nodes[0].get("/v1/deliveries?sender=node-0001")), ["last"], "known issue U71");
 }
 
 #[test]

@@ -163,7 +163,7 @@ impl Publisher {
     }
 
     fn find_saved_key(&self, log: &mut Log, key_hash: KeyHash) -> Option<SavedKey> {
-        let key = log.storage.find_saved_key(key_hash);
+        let key = log.storage.find_saved_key(key_hash).map(|key| add_timestamp(log, key));
         key.map(|key| find_later_use(log, &key).unwrap_or(key)).or_else(|| {
             // In log formats 1 and 2, a key lasts as long as its message.
             let reference = log.storage.find_by_key(self.member_id, key_hash)?;
@@ -220,6 +220,14 @@ pub fn save_key(log: &mut Log, unix_micros: u64, header: &Header, is_from_client
     if !is_from_client && log.storage.find_saved_key(key.key_hash).is_some_and(|first| first.is_from_client) {
         log.append(Record::SavedKey(SavedKey { key_hash: derive_later_use_key(key.key_hash), ..key }));
     }
+}
+
+/// Before log format 5, only the message has the timestamp of a client's key.
+fn add_timestamp(log: &mut Log, key: SavedKey) -> SavedKey {
+    let message =
+        (key.is_from_client && key.timestamp_micros.is_none()).then(|| log.storage.read_message(key.reference));
+    let timestamp_micros = message.flatten().map(|message| message.header().timestamp_micros());
+    SavedKey { timestamp_micros: key.timestamp_micros.or(timestamp_micros), ..key }
 }
 
 /// The log prefers a client's key to a fetched one, which a thief may have signed. After a restore, it can therefore hide a

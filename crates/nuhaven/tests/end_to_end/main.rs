@@ -12,6 +12,7 @@ mod examples;
 mod failover;
 mod gaps;
 mod incomplete_responses;
+mod key_horizon;
 mod lifecycle;
 mod outbox;
 mod outputs;

@@ -1,0 +1,87 @@
+//! Retries at a node that has lost its disk, after the reachable members have pruned the first attempt.
+
+use std::fs;
+
+use nuhaven_node::Config;
+
+use crate::support::{Process, Testnet, select_node, spawn_nuhaven, wait_until};
+
+const SENDER: usize = 0;
+/// The only node that retains the whole history.
+const ARCHIVE: usize = 5;
+
+fn start_testnet() -> Testnet {
+    Testnet::start_with(ARCHIVE + 1, |node| {
+        let mut config = Config::load(&node.config).unwrap();
+        config.retention.max_size_mib = if usize::from(node.member_id) == ARCHIVE { 1024 } else { 1 };
+        fs::write(&node.config, config.to_toml().unwrap()).unwrap();
+    })
+}
+
+/// `text` is both the payload and the idempotency key.
+fn publish_text(testnet: &Testnet, text: &str, first_attempt: jiff::Timestamp) -> Process {
+    let options = format!("--json --timeout-ms 60000 --idempotency-key {text} --first-attempt {first_attempt}");
+    spawn_nuhaven(&testnet.resolve_path(""), &format!("publish {options} {}", select_node(SENDER)), text.as_bytes())
+}
+
+fn save_text(testnet: &Testnet, text: &str, first_attempt: jiff::Timestamp) -> String {
+    let receipt = publish_text(testnet, text, first_attempt).expect_json();
+    assert_eq!(receipt["state"], "saved");
+    receipt["id"].as_str().unwrap().to_owned()
+}
+
+fn has_message(testnet: &Testnet, index: usize, id: &str) -> bool {
+    testnet.spawn_client(index, &format!("get {id}")).wait_for_exit().success()
+}
+
+fn prune_message(testnet: &Testnet, id: &str) {
+    wait_until("the message is pruned", || {
+        (0..4).for_each(|_| drop(testnet.publish_message(1, &[0; 65_536])));
+        !(0..ARCHIVE).any(|index| has_message(testnet, index, id))
+    });
+}
+
+/// Replaces the sender's disk while the archive is stopped, and returns the sender's new process.
+fn wipe_sender(testnet: &Testnet) -> Process {
+    [SENDER, ARCHIVE].into_iter().for_each(|index| testnet.kill_node(index));
+    fs::remove_dir_all(&testnet.nodes[SENDER].data_directory).unwrap();
+    testnet.spawn_client(SENDER, "run")
+}
+
+/// Checks that the archive has exactly `expected_ids` from the sender, before one more update.
+fn assert_archive_has(testnet: &Testnet, expected_ids: &[String]) {
+    let _archive = testnet.spawn_client(ARCHIVE, "run");
+    let last_id = testnet.publish_message(SENDER, b"last");
+    wait_until("the archive has the last update", || has_message(testnet, ARCHIVE, &last_id));
+    let arguments = format!("history --json --sender {}", testnet.nodes[SENDER].name);
+    let ids = testnet.spawn_client(ARCHIVE, &arguments).expect_success().read_fields("id");
+    assert_eq!(ids, [expected_ids, &[last_id]].concat());
+}
+
+#[test]
+fn retry_of_a_pruned_update_does_not_follow_its_retained_successor() {
+    let (testnet, first_attempt) = (start_testnet(), jiff::Timestamp::now());
+    let closed_id = save_text(&testnet, "closed", first_attempt);
+    prune_message(&testnet, &closed_id);
+    let open_id = save_text(&testnet, "open", first_attempt);
+    wait_until("all nodes have the update", || (0..=ARCHIVE).all(|index| has_message(&testnet, index, &open_id)));
+    let _sender = wipe_sender(&testnet);
+    assert_eq!(save_text(&testnet, "open", first_attempt), open_id);
+    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown");
+    assert_archive_has(&testnet, &[closed_id, open_id]);
+}
+
+#[test]
+fn retry_of_an_update_that_only_a_stopped_node_retains_is_no_second_record() {
+    let (testnet, first_attempt) = (start_testnet(), jiff::Timestamp::now());
+    let ids = ["closed", "open"].map(|text| save_text(&testnet, text, first_attempt));
+    prune_message(&testnet, &ids[1]);
+    wait_until("the archive has the update", || has_message(&testnet, ARCHIVE, &ids[1]));
+    let _sender = wipe_sender(&testnet);
+    wait_until("the sender is ready", || {
+        let mut process = testnet.spawn_client(SENDER, "status --json");
+        process.wait_for_exit().success() && process.expect_json()["state"] == "ready"
+    });
+    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown");
+    assert_archive_has(&testnet, &ids);
+}
