@@ -69,7 +69,7 @@ impl Error {
     /// Whether the same request to the same node may succeed later without an operator's action.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Refused(problem) => matches!(problem.status, 408 | 429 | 500..),
+            Self::Refused(problem) => matches!(problem.status, 408 | 429 | 500..) && !problem.permanent,
             Self::Transport(error) => !is_tls_error(error),
             Self::OutcomeUnknown { cause, .. } => cause.is_transient(),
             Self::Silent(_) | Self::StreamClosed | Self::Pending(_) => true,

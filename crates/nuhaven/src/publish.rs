@@ -60,6 +60,9 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     };
     let start = Instant::now();
     let mut receipt = match client.publish_with_retry(&publication).await {
+        Err(error) if error.problem().is_some_and(|problem| problem.permanent) => {
+            anyhow::bail!("outcome_unknown: {error}")
+        }
         Err(error) if error.is_transient() || error.is_outcome_unknown() => {
             anyhow::bail!("{error}; {retry_advice}")
         }

@@ -37,11 +37,19 @@ impl ApiError {
             detail: detail.to_string(),
             oldest_cursor: None,
             retry_after_ms: matches!(status, 429 | 503).then_some(DEFAULT_RETRY_AFTER_MS),
+            permanent: false,
         }))
     }
 
     pub fn from_storage_error(error: &str) -> Self {
         Self::new(503, "storage_failed", format!("{error}; fix the storage and restart the node"))
+    }
+
+    /// The update may have been published, and no retry can find out.
+    pub fn from_unknown_outcome(detail: impl ToString) -> Self {
+        let mut error = Self::new(500, "outcome_unknown", detail);
+        error.0.permanent = true;
+        error
     }
 
     fn with_retry_after(mut self, delay: Duration) -> Self {
@@ -101,7 +109,7 @@ impl From<PublishError> for ApiError {
             PublishError::Fenced => Self::new(403, "fenced", error),
             PublishError::UnknownLink(_) => Self::new(422, "unknown_link", error),
             PublishError::KeyReused(_) => Self::new(422, "key_reused", error),
-            PublishError::OutcomeUnknown { .. } => Self::new(500, "outcome_unknown", error),
+            PublishError::OutcomeUnknown { .. } => Self::from_unknown_outcome(error),
             PublishError::Unreadable(_) => Self::new(503, "damaged", error),
             PublishError::QuotaExceeded { retry_after, .. } => {
                 Self::new(429, "quota_exceeded", error).with_retry_after(retry_after)
@@ -117,7 +125,7 @@ impl From<FailureCause> for ApiError {
             FailureCause::Damaged => Self::new(503, "damaged", cause),
             FailureCause::LostLink(_) | FailureCause::UnknownLink(_) => Self::new(422, "unknown_link", cause),
             FailureCause::KeyReused(_) => Self::new(422, "key_reused", cause),
-            FailureCause::UnknownOutcome | FailureCause::Overtaken => Self::new(500, "outcome_unknown", cause),
+            FailureCause::UnknownOutcome | FailureCause::Overtaken => Self::from_unknown_outcome(cause),
         }
     }
 }

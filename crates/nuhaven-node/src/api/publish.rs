@@ -123,11 +123,9 @@ async fn submit_request(api: &Api, request: PublishRequest, timeout: Duration) -
     match outcome.map_err(|_| create_unknown_error("the node stopped"))? {
         PublishOutcome::Accepted(status) => match (status.state, status.reference) {
             (UpdateState::Failed(cause), None) => Err(cause.into()),
-            (UpdateState::Failed(cause), Some(_)) => Err(ApiError::new(
-                500,
-                "outcome_unknown",
-                format!("the node has stopped sending the signed update: {cause}"),
-            )),
+            (UpdateState::Failed(cause), Some(_)) => {
+                Err(ApiError::from_unknown_outcome(format!("the node has stopped sending the signed update: {cause}")))
+            }
             _ => Ok(status),
         },
         PublishOutcome::Refused(error) => Err(error.into()),

@@ -37,7 +37,9 @@ fn hub_publishes_beyond_the_key_share_without_a_refusal() {
 
     for round in ["before the restart", "after the restart"] {
         let node = &network.nodes[0];
-        create_request(node, "oldest", &format_query(start_time)).expect_problem(500, "outcome_unknown");
+        assert!(
+            create_request(node, "oldest", &format_query(start_time)).expect_problem(500, "outcome_unknown").permanent
+        );
         for time in [start_time, recent_time] {
             assert_eq!(create_request(node, "recent", &format_query(time)).expect_json::<Receipt>(201), recent);
         }

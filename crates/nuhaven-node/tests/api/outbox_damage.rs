@@ -12,8 +12,8 @@ use crate::outbox::{
 
 /// Node 0 is stopped, and has the updates "closed" and "open" in `state`. Only the payload of the first has the bytes
 /// "closed", in sectors of its own. Returns their outbox ids.
-fn create_unsaved_updates(state: MessageState) -> (Network, [String; 2]) {
-    let mut network = Network::create(10, |_| {});
+fn create_unsaved_updates(node_count: usize, state: MessageState) -> (Network, [String; 2]) {
+    let mut network = Network::create(node_count, |_| {});
     network.nodes[0].start();
     if state == MessageState::Pending {
         network.start_stopped_nodes();
@@ -36,7 +36,7 @@ fn create_unsaved_updates(state: MessageState) -> (Network, [String; 2]) {
 fn unsaved_update_survives_one_damaged_copy() {
     for state in [MessageState::Queued, MessageState::Pending] {
         for copy_index in 0.. {
-            let (mut network, _) = create_unsaved_updates(state);
+            let (mut network, _) = create_unsaved_updates(10, state);
             let Some(&(file, offset)) = find_bytes(&network.nodes[0], b"closed").get(copy_index) else {
                 assert!(copy_index > 0, "precondition: the log has the payload");
                 break;
@@ -49,7 +49,7 @@ fn unsaved_update_survives_one_damaged_copy() {
 
 #[test]
 fn queued_update_without_an_intact_copy_fails_and_blocks_no_other() {
-    let (mut network, [damaged_id, _]) = create_unsaved_updates(MessageState::Queued);
+    let (mut network, [damaged_id, _]) = create_unsaved_updates(10, MessageState::Queued);
     damage_bytes(&network.nodes[0], b"closed");
     assert_eq!(read_sent_texts(&mut network), ["open"]);
     network.nodes[0].stop();
@@ -64,7 +64,7 @@ fn queued_update_without_an_intact_copy_fails_and_blocks_no_other() {
 #[test]
 fn retry_replaces_a_damaged_update() {
     for state in [MessageState::Queued, MessageState::Pending] {
-        let (mut network, [damaged_id, _]) = create_unsaved_updates(state);
+        let (mut network, [damaged_id, _]) = create_unsaved_updates(10, state);
         damage_bytes(&network.nodes[0], b"closed");
         network.start_stopped_nodes();
         let node = &network.nodes[0];
@@ -79,7 +79,7 @@ fn retry_replaces_a_damaged_update() {
 #[test]
 fn read_errors_that_end_fail_no_update() {
     for state in [MessageState::Queued, MessageState::Pending] {
-        let (mut network, _) = create_unsaved_updates(state);
+        let (mut network, _) = create_unsaved_updates(10, state);
         let node = &mut network.nodes[0];
         let locations = find_bytes(node, b"closed");
         node.start();
@@ -87,4 +87,12 @@ fn read_errors_that_end_fail_no_update() {
         locations.iter().for_each(|&(file, offset)| node.file_system.fail_sector(file, offset, 3).unwrap());
         assert_eq!(read_sent_texts(&mut network), ["closed", "open"], "{state:?}");
     }
+}
+
+#[test]
+fn damaged_pending_update_fails_although_the_fence_needs_the_senders_own_reply() {
+    let (mut network, [damaged_id, _]) = create_unsaved_updates(2, MessageState::Pending);
+    damage_bytes(&network.nodes[0], b"closed");
+    network.start_stopped_nodes();
+    assert_eq!(wait_for_outcome(&network.nodes[0], &damaged_id).as_deref(), Some("damaged"));
 }

@@ -59,7 +59,7 @@ fn failed_write_of_a_queued_update_is_a_storage_failure() {
     let node = &mut network.nodes[0];
     let id = queue_update(node, "first");
     node.file_system.set_operation_limit(Some(0));
-    create_request(node, "second", "").expect_problem(500, "outcome_unknown");
+    assert!(!create_request(node, "second", "").expect_problem(500, "outcome_unknown").permanent);
     node.file_system.set_operation_limit(None);
     create_request(node, "refused", "").expect_problem(503, "storage_failed");
     create_delete_request(node, &id).expect_problem(503, "storage_failed");

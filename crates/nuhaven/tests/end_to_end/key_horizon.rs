@@ -12,7 +12,7 @@ const ARCHIVE: usize = 5;
 
 fn start_testnet() -> Testnet {
     Testnet::start_with(ARCHIVE + 1, |node| {
-        let mut config = Config::load(&node.config).unwrap();
+        let mut config = Config::parse(&fs::read_to_string(&node.config).unwrap()).unwrap();
         config.retention.max_size_mib = if usize::from(node.member_id) == ARCHIVE { 1024 } else { 1 };
         fs::write(&node.config, config.to_toml().unwrap()).unwrap();
     })
@@ -67,7 +67,7 @@ fn retry_of_a_pruned_update_does_not_follow_its_retained_successor() {
     wait_until("all nodes have the update", || (0..=ARCHIVE).all(|index| has_message(&testnet, index, &open_id)));
     let _sender = wipe_sender(&testnet);
     assert_eq!(save_text(&testnet, "open", first_attempt), open_id);
-    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown");
+    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown: the idempotency key is unknown");
     assert_archive_has(&testnet, &[closed_id, open_id]);
 }
 
@@ -82,6 +82,6 @@ fn retry_of_an_update_that_only_a_stopped_node_retains_is_no_second_record() {
         let mut process = testnet.spawn_client(SENDER, "status --json");
         process.wait_for_exit().success() && process.expect_json()["state"] == "ready"
     });
-    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown");
+    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown: the idempotency key is unknown");
     assert_archive_has(&testnet, &ids);
 }
