@@ -20,6 +20,7 @@ use crate::checker::{Promise, Violations};
 use crate::history::convert_delivery;
 use crate::scenario::create_rng;
 
+const MAX_TRACED_LINE_SIZE: usize = 200;
 const POLL_INTERVAL: Nanos = 20 * MILLISECOND;
 /// Longer than a stream's wait for the messages of a checkpoint.
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(30);
@@ -141,6 +142,7 @@ impl Subscriber {
 
     fn record_stream(&mut self, node: usize, start: Duration, end: Duration, outcome: StreamOutcome) {
         let (end_position, end_gap_count) = (self.history.log.deliveries.len(), self.history.log.gaps.len());
+        tracing::debug!(self.with_ancestors, node, ?start, ?end, end_position, end_gap_count, ?outcome);
         self.history.streams.push(Stream { node, start, end, end_position, end_gap_count, outcome });
     }
 }
@@ -155,6 +157,7 @@ fn record_line(
     environment: &Environment,
     text: &[u8],
 ) -> anyhow::Result<StreamLine> {
+    tracing::trace!(?at, line = %String::from_utf8_lossy(&text[..text.len().min(MAX_TRACED_LINE_SIZE)]));
     let line = StreamLine::parse(text)?;
     match &line {
         StreamLine::Delivery(delivery) => {
