@@ -35,13 +35,14 @@ fn roster_change_restart_and_disk_loss_under_load_keep_every_promise() {
     for operation in [Wipe, Heal, Restart] {
         simulation.apply_operation_at(6000, operation, [1]);
     }
+    simulation.run_until_ms(15_000);
     assert_eq!(assert_promises_without_limits(simulation), 0);
 }
 
 #[test]
 fn node_that_returns_after_pruning_has_gaps_only_if_no_member_retains_the_history() {
     const RETURNING: usize = HONEST.end - 1;
-    for holders in [&[RETURNING][..], &[RETURNING, RETURNING - 1]] {
+    for holders in [&[RETURNING, RETURNING - 1][..], &[RETURNING]] {
         let mut script = Script::new().with_load(0..12_000, 0..4).with_retention(3000);
         script.options.max_age_by_node =
             holders.iter().map(|&node| (node, std::time::Duration::from_hours(1))).collect();
