@@ -15,6 +15,19 @@ use crate::simulator::{Action, Options};
 
 /// It is honest and never revoked, and every roster is applied at it.
 const OPERATOR_NODE: usize = 0;
+/// The attacks that roster changes, carriers and fences make possible, and two plain ones.
+const BEHAVIORS: [&str; 10] = [
+    "silent",
+    "withhold-partial",
+    "equivocate",
+    "equivocate-late",
+    "equivocate-carrier",
+    "lie-carrier",
+    "lie-retired",
+    "lie-fence",
+    "lie-stability",
+    "withhold-proposal",
+];
 
 struct Generator {
     rng: ChaCha8Rng,
@@ -182,7 +195,7 @@ impl Generator {
 pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
     let founder_count = rng.random_range(4..=16);
     let honest_count = founder_count - rng.random_range(0..=founder_count / 5);
-    let behavior = *["silent", "equivocate", "equivocate-late", "withhold-partial"].choose(&mut rng).unwrap();
+    let behavior = *BEHAVIORS.choose(&mut rng).unwrap();
     let equivocation_version = rng.random_bool(0.7).then_some(1);
     let max_age = rng.random_bool(0.25).then(|| Duration::from_secs(rng.random_range(2..=8)));
     let settle_time =
