@@ -437,7 +437,11 @@ impl DeliveryStream {
                     self.blocked = None;
                     return Ok(output);
                 }
-                unresolved_sender = chunk.get_records(start..end).first().map(|record| record.slots.last.sender);
+                let waiting_slot = chunk.get_records(start..end).first().map(|record| record.slots.last);
+                if let Some(chain) = waiting_slot.and_then(|slot| self.seen.find_unknown_chain(slot)) {
+                    return Err(StreamError::UnknownAncestors(chain));
+                }
+                unresolved_sender = waiting_slot.map(|slot| slot.sender);
                 StreamError::BehindCheckpoint
             }
             Err(StreamError::Read(ReadError::Pruned { oldest_cursor })) if self.options.is_start_movable => {
@@ -489,8 +493,8 @@ impl DeliveryStream {
         let (mut copied, mut range) = (Vec::new(), 0..0);
         for record in chunk.get_records(self.cursor..end) {
             let slots = self.seen.find_unseen(record.slots).filter(|_| record.matches(self.options.filter.as_deref()));
-            let slots = slots.filter(|slots| !(record.is_gap && self.seen.covers_gap(slots.last)));
-            if self.options.limit == 0 || slots.is_some_and(|slots| self.seen.is_unresolved(slots.last)) {
+            let slots = slots.filter(|slots| !self.seen.is_assumed(slots.last, record.is_gap));
+            if self.options.limit == 0 || slots.is_some_and(|slots| self.seen.is_uncertain(slots.last)) {
                 end = self.cursor;
                 break;
             }

@@ -81,9 +81,20 @@ impl SeenSet {
         (next_index <= last.index()).then_some(SlotRange { first_index: first_index.max(next_index), last })
     }
 
-    /// Whether a mark covers the gap that ends at `last`. A recovering node may record it after the marked chain.
-    pub fn covers_gap(&self, last: Slot) -> bool {
-        self.gap_ends.get(&last.sender).is_some_and(|end| last < *end)
+    /// Returns the chain above `slot` at which the ancestry of a mark ends early. A recovering node may record a gap or an
+    /// update in `slot` after that chain.
+    pub fn find_unknown_chain(&self, slot: Slot) -> Option<Slot> {
+        self.gap_ends.get(&slot.sender).copied().filter(|&end| slot < end)
+    }
+
+    /// Whether a mark is assumed to cover the entry that ends at `last`. For an update, that needs `accept_gap`.
+    pub fn is_assumed(&self, last: Slot, is_gap: bool) -> bool {
+        (is_gap || self.accept_gap) && self.find_unknown_chain(last).is_some()
+    }
+
+    /// Whether the node cannot tell if the checkpoint covers `slot`, which no entry names.
+    pub fn is_uncertain(&self, slot: Slot) -> bool {
+        self.is_unresolved(slot) || self.find_unknown_chain(slot).is_some()
     }
 
     pub fn count_unresolved_senders(&self) -> usize {
@@ -91,7 +102,7 @@ impl SeenSet {
     }
 
     /// Whether an entry that the node cannot resolve yet may cover `slot`.
-    pub fn is_unresolved(&self, slot: Slot) -> bool {
+    fn is_unresolved(&self, slot: Slot) -> bool {
         self.unresolved_ends.get(&slot.sender).is_some_and(|end| slot < end.chain())
     }
 
@@ -146,7 +157,7 @@ impl SeenSet {
         for ((sender, is_final), unknown_chain) in unknown_chains {
             let pruned_slots = get_range(&pruned_slots, *Slot::range_of(sender).start()..unknown_chain);
             assumed_slots.extend_from_slice(pruned_slots);
-            if is_final && !self.covers_gap(unknown_chain) {
+            if is_final && self.find_unknown_chain(unknown_chain).is_none() {
                 self.gap_ends.insert(sender, unknown_chain);
             }
             for chain in Chains::read(reader, sender).list_before(unknown_chain).iter().filter(|_| is_final) {

@@ -356,6 +356,24 @@ fn mark_covers_the_gaps_of_a_recovering_node_in_either_order() {
 }
 
 #[test]
+fn late_record_below_a_mark_is_not_repeated() {
+    let mut sender = Sender::new();
+    let messages = sender.sign_chains(2);
+    for accept_gap in [false, true] {
+        let (mut log, mut checkpoint) = (Log::new(&sender, &[]), read_checkpoint(&sender, &messages[..3]));
+        log.skip_messages(&messages[2]);
+        let mut stream =
+            log.open_stream(&checkpoint, StreamOptions { follow: true, accept_gap, ..create_options() }).unwrap();
+        assert!(apply_lines(&mut checkpoint, log.read_lines(&mut stream, Duration::from_secs(5)).unwrap()).is_empty());
+        log.deliver_messages(&[&messages[..2], &messages[3..]].concat());
+        let result =
+            log.read_lines(&mut stream, Duration::from_secs(5)).map(|lines| apply_lines(&mut checkpoint, lines));
+        let expected = if accept_gap { Ok(list_ids(&messages[3..])) } else { Err(true) };
+        assert_eq!(result.map_err(|error| error.is_pruned()), expected);
+    }
+}
+
+#[test]
 fn mark_covers_pruned_chains_but_no_pruned_successor() {
     let mut sender = Sender::new();
     let messages = sender.sign_chains(3);
