@@ -1,0 +1,64 @@
+# One oracle without exemptions
+
+## Problem
+
+Release 0.6.0 had two checkers, one of 1,022 lines in Rust and one of 2,274 in Python. Both copied the mechanism that they checked: they knew when a sender had
+signed again and which copy a node had pruned, and they accepted an alias, a repeat or a `late` mark in those cases. Only 19 of 10,000 fault schedules failed,
+while every recorded roster change under load gave updates a second id. The simulator's client also called the engine, so the outbox, streams and checkpoints were never simulated.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Remove the exemptions from both checkers | Not built. Two checkers disagree over time, and the Rust one shared the product's types and its quorum formula |
+| A search for a linearization, as in Knossos or Porcupine | Not built. Each sender's order is visible in `prev` and `origin_seq`, so one pass suffices |
+| One crate without a product dependency, with limits computed from the schedule | Chosen. It takes 0.65 s of CPU for 48,000 messages at 50 nodes, and 2.1 s at 512 (synthetic history, one run each) |
+| Read every simulated log through the JSON stream | Not built. 512 nodes would format and parse 25 million lines. Each log is read from the store, and two subscribers compare real streams with it |
+| Port the recorder of real processes to Rust | Not built. The Python clients decode headers independently of the product, and run against any release's executable |
+| Time a real log by the recorder's clock | Dropped. It needed a second check of whether the recorder had enough CPU. `delivered_at` needs none |
+
+## It fails on release 0.6.0
+
+| Run | Result |
+|---|---|
+| Seeds 0 to 199 of that release's schedules, on its engine, with the first version of the oracle | 91 fail: 82 `idempotency`, 73 `no_duplicates`, 71 `no_reordering`, 2 `totality`, 2 `liveness`, 1 `totality_time`. 60 of the 160 inside all four limits fail. None fails of the 40 without a roster change, a disk loss or pruning |
+| Its executable in the promise check: 10 nodes, 150 messages/s, 25 s, with a kill, a partition, a pause and a wipe | No violation |
+| The same with 20 nodes, 500 messages/s, 200 s, 19 one-member changes, 6 partitions and 6 wipes | 48,116 `no_duplicates`, 306 `idempotency`, 91 `no_reordering`, 296 `checkpoints`, and more that follow from the aliases |
+
+To repeat the last row, build `nuhaven` at ddf6299, and run the second command of [the promise check](../docs/oracle.md#the-promise-check) with that `--binary` and `--no-first-attempt`.
+
+## What it found in the new engine
+
+| Cause | Effect | Frequency |
+|---|---|---|
+| A sender that had been away carried updates that the others had delivered and pruned, without renumbering them | No member could compare the id, so the sender waited 60 s | With the next row, 27 of 400 schedules |
+| The first carrier of a chain had a pruned `prev` | The same | |
+| A wiped sender adopted originals that a gap over its own carriers contained | The same | 1 of 700 |
+| A fetched key was dated by a clock that had stepped back | A retry became a second update | 1 of 700 |
+| The key horizon followed the wall clock backward | The same | 3 of about 2,000 |
+| A node with a gap over one carrier later decided the original slot | A `late` record, so limit 4 is wider than "carriers of two chains" | 1 of 700 |
+
+## Where the oracle was wrong
+
+Each of these rejected a correct run, and the rule was changed to what the API documents.
+
+- A subscriber that accepts a gap gets records whose `links` name skipped messages. `links` is relative to the node's log.
+- A clone that has not yet noticed the fence answers `pending` with another id for a key that its twin has saved. Only a second `saved` id is wrong.
+- A recovering node answers `queued` for an expired key, and fails the update later.
+- Byzantine members that claim to vote make a sender in a long partition fence and renumber, without any roster step.
+- After a steep step, a sender carries a formerly stable update only after its stall timeout. I had expected it within 5 s.
+- A request without a response at the end of a run had no entry, so its message looked forged.
+
+## Wrong guesses
+
+- I assumed that a node sends its own messages in the class `Inject`. Small networks use `Push`, so the tap on signed messages was empty, and the monitor's check of their fsync
+  had covered few of them. Both now read either class.
+- Three mutations of the search for pruned history caused no false gap among 20 nodes: ignoring claims, ignoring answers, and not awaiting them. Presumably an ordinary pull reaches the one holder first.
+  A member that serves nothing does cause one.
+- The oracle uses the thread pool of rayon, and the schedules blocked all its threads while they waited. Each schedule now has a pool of its own.
+
+## What the Python checker had, and the oracle lacks
+
+- A limit of 5 s until a restarted node is `ready`. The limits for its deliveries and for its own updates remain, and it must be `ready` at the end.
+- `availability` and `coverage`: an outage without a listed fault, a listed crash that no client saw, and small retention that pruned nothing.
+- With pruning, the check of a 404 against what that node had pruned, and of other content under a live key. Both run only without pruning.
