@@ -32,7 +32,7 @@ pub(super) fn merge_summaries(
         if last - first > TOTALITY_LIMIT.as_millis() as f32 {
             let message =
                 format_args!("publication {index} took {first:.0} ms on one host and {last:.0} ms on another");
-            total.violations.add(Promise::TotalityTime, message);
+            total.violations.add(if last.is_finite() { Promise::TotalityTime } else { Promise::Totality }, message);
         }
     }
     compare_digests(&host_digests, &mut total);
