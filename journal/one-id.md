@@ -73,6 +73,7 @@ sender's pending updates. The sender now also needs reports, from enough members
 | A carrier's header contains the original's header and signature | The rules need its links and `prior` without the payload, and one id covers everything, so no relay can swap the inner signature. |
 | The header has a digest of the request | A client may cite an outbox id, which the header's links do not show. With the digest, a retry and its outbox id are recognized after any disk loss. That removed `unverifiable_retry` for 16 bytes. |
 | The route is a signed hint of 2 bytes | A separately signed route would cost every relay a signature check outside the batch. |
-| A queued update is overtaken only by a *later* term or update of another directory | Failing all of them would keep U35: wipe, queue, restart, and the update fails. A copy of this directory can only have started after the update was accepted. This compares clocks, so a clock step can defeat it; the key lookup still finds an update that was sent. |
+| In a directory that has never fenced, a queued update is overtaken only by a *later* term or update of another one | Failing all of them would keep U35: wipe, queue, restart, and the update fails. At first we compared the clocks in every directory, and a test with a clock two hours behind then sent a stale update from a backup (U69). A directory that was in use now needs no clock. |
+| A key can have two uses: a client's, and a later fetched one | After a restore, the fetched one is a client's too or a thief's. Choosing one by timestamps hid the other after a raised age limit (U31), so a lookup takes whichever matches. |
 | An overdue sender repeats its `Prepare` to 16 members per second, not to all | In an overload every sender is overdue, and 3,000 of them would send 9 million requests. |
 | An own update stays in the outbox until it is stable | The log may prune it earlier (R40). It costs a second write of the node's own payloads. |

@@ -45,7 +45,7 @@ The updates go into the log, and one rename of the directory ends the import. Th
 Removing the files one by one was rejected: a crash could leave an intact file without the `.damaged` one that overrides it.
 
 File creation times are ignored. They failed every queued update of a directory that had only been moved, and they missed a volume snapshot. The fence now shows whether another directory has run, and timestamps say
-whether that was after the update was queued. This fixes U4 and U35, and opens U69: if the other directory's clock was behind, a backup's queued update is sent after a newer one. Failing every such update is U35 again.
+whether that was after the update was queued. This fixed U4 and U35, and opened U69: if the other directory's clock was behind, a backup's queued update was sent after a newer one. [one-id](one-id.md#smaller-decisions) has the final rule.
 
 ## What the old fault scripts found
 

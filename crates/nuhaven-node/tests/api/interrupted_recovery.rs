@@ -72,11 +72,10 @@ fn updates_of_a_backup_fail_after_a_newer_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U69")]
-fn known_issue_u69_queued_update_of_a_backup_follows_a_newer_one_whose_clock_was_behind() {
+fn updates_of_a_backup_fail_after_a_newer_one_whose_clock_was_behind() {
     let texts = read_sent_texts(&mut create_restored_network(-7_200_000));
     assert!(texts[0] == "newer" && !texts.contains(&"pending".to_owned()), "{texts:?}");
-    assert_eq!(texts, ["newer"], "known issue U69");
+    assert_eq!(texts, ["newer"]);
 }
 
 #[test]

@@ -291,9 +291,8 @@ fn expired_key_of_a_backup_does_not_hide_its_later_use() {
 
 /// The holder of a stolen signing key could have signed the later message too.
 #[test]
-#[should_panic(expected = "known issue U31")]
-fn known_issue_u31_key_of_a_backup_hides_its_later_use_if_the_age_limit_is_raised() {
-    assert_eq!(look_up_later_use(Duration::from_hours(24), true), 200, "known issue U31");
+fn key_of_a_backup_does_not_hide_its_later_use_if_the_age_limit_is_raised() {
+    assert_eq!(look_up_later_use(Duration::from_hours(24), true), 200);
 }
 
 /// Appends the records of an update that `node` has signed and delivered under release 0.6.0.

@@ -158,9 +158,14 @@ impl Publisher {
         }
     }
 
-    /// Marks the updates that an earlier process has queued, unless they are later than `active_at_micros`, the last known
-    /// activity of another data directory. That directory may be a copy of this one, and may have sent or deleted them.
+    /// Marks the updates that an earlier process has queued, because another data directory has been in use. It may be a copy
+    /// of this one, and may have sent or deleted them.
+    ///
+    /// Before its first fence, a directory usually replaces a lost one instead. Only `active_at_micros`, the last known
+    /// activity of the other directory, tells the two cases apart.
     pub(super) fn mark_overtaken_queue(&mut self, log: &mut Log, active_at_micros: u64) {
+        let was_in_use = self.state.proposal.is_some() || self.state.known_through.is_some();
+        let active_at_micros = if was_in_use { u64::MAX } else { active_at_micros };
         for number in Vec::from_iter(self.outbox.iter_queued()) {
             let update = self.outbox.get(number);
             if update.accepted_at.is_none() && !update.is_overtaken && update.timestamp_micros() <= active_at_micros {

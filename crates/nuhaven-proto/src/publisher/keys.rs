@@ -109,8 +109,12 @@ impl Publisher {
                     _ => conflict = Some(update.reference().map_or(update.outbox_id().to_id(), |original| original.id)),
                 }
             }
-            if let Some(key) = conflict.is_none().then(|| self.find_saved_key(log, key_hash)).flatten() {
-                let is_same = expected.matches(Fingerprint { request: key.request_digest, content: key.content_key });
+            let has_content = |key: &SavedKey| {
+                expected.matches(Fingerprint { request: key.request_digest, content: key.content_key })
+            };
+            let keys = if conflict.is_none() { self.list_saved_keys(log, key_hash) } else { Vec::new() };
+            if let Some(&key) = keys.iter().find(|key| has_content(key)).or(keys.first()) {
+                let is_same = has_content(&key);
                 match (self.is_expired(log, &key, request)?, is_same) {
                     (false, true) => return Ok(Some(SameUpdate::InLog(key))),
                     (false, false) => {
@@ -162,9 +166,23 @@ impl Publisher {
         self.tip.is_none() && update.accepted_at.is_none() && age_micros > log.storage.get_max_age_micros()
     }
 
+    /// Lists the uses of a key, the current one first.
+    ///
+    /// The log prefers a client's use to a fetched one, which a thief may have signed. After a restore, the fetched one can
+    /// instead be a later use by a client.
+    fn list_saved_keys(&self, log: &mut Log, key_hash: KeyHash) -> Vec<SavedKey> {
+        let Some(key) = self.find_saved_key(log, key_hash) else { return Vec::new() };
+        let Some(later) = log.storage.find_saved_key(derive_later_use_key(key_hash)) else { return vec![key] };
+        let (later, max_age_micros) = (SavedKey { key_hash, ..later }, log.storage.get_max_age_micros());
+        match later.timestamp_micros {
+            _ if later.reference.slot <= key.reference.slot => vec![key],
+            Some(micros) if key.is_expired_at(micros, max_age_micros) => vec![later],
+            _ => vec![key, later],
+        }
+    }
+
     fn find_saved_key(&self, log: &mut Log, key_hash: KeyHash) -> Option<SavedKey> {
-        let key = log.storage.find_saved_key(key_hash).map(|key| add_timestamp(log, key));
-        key.map(|key| find_later_use(log, &key).unwrap_or(key)).or_else(|| {
+        log.storage.find_saved_key(key_hash).map(|key| add_timestamp(log, key)).or_else(|| {
             // In log formats 1 and 2, a key lasts as long as its message.
             let reference = log.storage.find_by_key(self.member_id, key_hash)?;
             let message =
@@ -175,8 +193,11 @@ impl Publisher {
 
     /// Returns the saved key of the update with `outbox_id`.
     pub(super) fn find_by_outbox_id(&self, log: &mut Log, outbox_id: OutboxId) -> Option<SavedKey> {
-        (self.find_saved_key(log, outbox_id.key_hash).filter(|key| get_outbox_id(log, key).matches(outbox_id)))
-            .or_else(|| log.storage.find_saved_key(derive_forwarding_key(outbox_id)).filter(|key| key.is_from_client))
+        (self
+            .list_saved_keys(log, outbox_id.key_hash)
+            .into_iter()
+            .find(|key| get_outbox_id(log, key).matches(outbox_id)))
+        .or_else(|| log.storage.find_saved_key(derive_forwarding_key(outbox_id)).filter(|key| key.is_from_client))
     }
 
     /// A key precedes its delivery in the log, so a crash can leave it pending.
@@ -228,14 +249,6 @@ fn add_timestamp(log: &mut Log, key: SavedKey) -> SavedKey {
         (key.is_from_client && key.timestamp_micros.is_none()).then(|| log.storage.read_message(key.reference));
     let timestamp_micros = message.flatten().map(|message| message.header().timestamp_micros());
     SavedKey { timestamp_micros: key.timestamp_micros.or(timestamp_micros), ..key }
-}
-
-/// The log prefers a client's key to a fetched one, which a thief may have signed. After a restore, it can therefore hide a
-/// use of the key that followed its expiry.
-fn find_later_use(log: &mut Log, key: &SavedKey) -> Option<SavedKey> {
-    let later = log.storage.find_saved_key(derive_later_use_key(key.key_hash))?;
-    let is_later = key.is_expired_at(later.timestamp_micros?, log.storage.get_max_age_micros());
-    is_later.then_some(SavedKey { key_hash: key.key_hash, ..later })
 }
 
 fn derive_later_use_key(key_hash: KeyHash) -> KeyHash {
