@@ -34,8 +34,8 @@ fn unserved_claims_of_two_members_do_not_stall_a_fence() {
 }
 
 #[test]
-fn unserved_claims_of_sixteen_members_do_not_stall_a_fence() {
-    check_fence_after_disk_loss(80);
+fn unserved_claims_of_twenty_members_do_not_stall_a_fence() {
+    check_fence_after_disk_loss(100);
 }
 
 /// A fifth of the members hold the last update of node 0, which loses its disk. Every quorum without the liars has one.

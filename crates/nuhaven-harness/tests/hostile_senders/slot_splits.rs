@@ -161,7 +161,12 @@ fn disk_losses_do_not_add_up_to_a_second_version<N: Network>() {
         for node in [0, 1] {
             coalition.network.apply_operation(Wipe, vec![node]);
             coalition.support_message(&second, [node]);
+            coalition.network.apply_operation(Partition, vec![node, 3]);
             coalition.network.apply_operation(Restart, vec![node]);
+            coalition.wait_for_subscription(node);
+            coalition.run_for(SETTLE_TIME / 2);
+            coalition.network.apply_operation(Heal, Vec::new());
+            coalition.network.apply_operation(Partition, vec![3]);
             coalition.wait_until_up_to_date([node]);
             coalition.assert_echoes(&second, &[0, 1, 2, 3], &[3]);
         }
