@@ -98,7 +98,11 @@ fn founders_decide_nothing_in_their_old_roster<N: Network>() {
         coalition.assert_echoes(message, &honest_nodes, &[]);
     }
     let current = coalition.sign_original(3, 2, "sent under version 3", |_| ());
-    coalition.support_message(&current, honest_nodes);
+    // Without these three, a quorum needs the votes of both founders.
+    coalition.network.apply_operation(Partition, honest_nodes[5..].to_vec());
+    coalition.support_message(&current, honest_nodes[..5].to_vec());
+    coalition.wait_for_record(&current, honest_nodes[..5].to_vec());
+    coalition.network.apply_operation(Heal, Vec::new());
     coalition.wait_for_record(&current, honest_nodes);
     coalition.assert_promises(&honest_nodes);
 }
@@ -151,11 +155,14 @@ fn disk_losses_do_not_add_up_to_a_second_version<N: Network>() {
         coalition.network.apply_operation(Partition, vec![3]);
         coalition.run_for(SETTLE_TIME / 10);
         coalition.support_message(&second, [3]);
-        coalition.offer_message(&first, [0, 1, 2]);
-        coalition.assert_echoes(&first, &[0, 1, 2, 3], &[0, 1, 2]);
         if is_delivered {
             coalition.support_message(&first, [0, 1, 2]);
             coalition.wait_for_record(&first, [0, 1, 2]);
+        } else {
+            // One remaining echo is below the threshold at which any node pulls a message.
+            coalition.network.apply_operation(Kill, vec![2]);
+            coalition.offer_message(&first, [0, 1]);
+            coalition.assert_echoes(&first, &[0, 1, 3], &[0, 1]);
         }
         coalition.withdraw_support();
         for node in [0, 1] {
@@ -165,10 +172,12 @@ fn disk_losses_do_not_add_up_to_a_second_version<N: Network>() {
             coalition.network.apply_operation(Restart, vec![node]);
             coalition.wait_for_subscription(node);
             coalition.run_for(SETTLE_TIME / 2);
-            coalition.network.apply_operation(Heal, Vec::new());
-            coalition.network.apply_operation(Partition, vec![3]);
+            coalition.withdraw_support();
+            coalition.network.apply_operation(Kill, vec![2]);
+            coalition.network.apply_operation(Restart, vec![2]);
+            coalition.network.apply_operation(Partition, vec![0, 1, 2]);
             coalition.wait_until_up_to_date([node]);
-            coalition.assert_echoes(&second, &[0, 1, 2, 3], &[3]);
+            coalition.assert_echoes(&second, &[node, 3], &[3]);
         }
         coalition.network.apply_operation(Heal, Vec::new());
         coalition.support_message(&second, [3]);
