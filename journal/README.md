@@ -3,19 +3,17 @@
 Each entry records one design decision: the problem, the options with their measurements, and what failed. Figures belong to the commit
 that an entry names. [The manual](../README.md#documentation) describes the present product.
 
-## Bugs
-
-Each bug has one entry, `bug-ID-title.md`, with its finder, cause, fix, test and cost. The id's letter names the area: R for rosters and keys, U for updates,
-M for gaps and stalls, N for the node and its tools, Q for subscribers and the API, V for the console, and P for performance.
-[cost-of-fixes](cost-of-fixes.md) measures them together, and [changed-tests](changed-tests.md) judges the tests that they changed.
-[limits-and-contradictions](limits-and-contradictions.md) goes through the limits of release 0.2.0 that were weaker than its promises.
-
 ## Current decisions
 
 ### Protocol
 
 | Entry | Subject |
 |---|---|
+| [one-id](one-id.md) | One id per update: carriers and the fence |
+| [recorded-updates](recorded-updates.md) | Receivers compare one index per chain |
+| [one-id-review](one-id-review.md) | An independent attack on that argument and its code |
+| [gap-deadline](gap-deadline.md) | One deadline for pruned history |
+| [overload](overload.md) | The following mode and flow control under overload |
 | [engine-components](engine-components.md) | Components instead of controllers, and the fair order |
 | [scale-model](scale-model.md) | Holes, queries and the send window under attack on real hosts |
 | [tip-binding](tip-binding.md) | Binding votes to ids with per-link tags instead of group hashes |
@@ -25,8 +23,8 @@ M for gaps and stalls, N for the node and its tools, Q for subscribers and the A
 | [dissemination-erasure-coding](dissemination-erasure-coding.md) | Trees instead of erasure coding |
 | [signature-verification](signature-verification.md) | The vectorized batch verifier |
 | [slow-disks](slow-disks.md) | A lookup thread for old history |
-| [stolen-key](stolen-key.md) | Which pending messages a node signs again |
-| [outdated-updates](outdated-updates.md) | One log record decides whether a restored update may be sent |
+| [lagging-versions](lagging-versions.md) | Memory of undecided versions |
+| [memory-pools](memory-pools.md) | Pools for unbound votes and large headers |
 | [roster-transfer](roster-transfer.md) | Roster format and transfer |
 | [roster-forks](roster-forks.md) | Detecting and ending a fork |
 | [cross-roster-bounds](cross-roster-bounds.md) | A second calculation of the bounds across rosters |
@@ -39,6 +37,9 @@ M for gaps and stalls, N for the node and its tools, Q for subscribers and the A
 | [congestion-control](congestion-control.md) | Sharing a link with TCP |
 | [transport-paths](transport-paths.md) | Routes, packet sizes and name lookups |
 | [transport-cost](transport-cost.md) | CPU time per packet |
+| [log-format-6](log-format-6.md) | Carriers and the outbox in the log |
+| [working-space](working-space.md) | The size limit bounds history |
+| [key-horizon](key-horizon.md) | Keys expire early, and the node knows since when it has them all |
 | [storage-write-path](storage-write-path.md) | CPU time per write |
 | [storage-indexes](storage-indexes.md) | Indexes whose memory does not grow with history |
 | [storage-recovery](storage-recovery.md) | Telling a torn write from damage |
@@ -52,8 +53,10 @@ M for gaps and stalls, N for the node and its tools, Q for subscribers and the A
 | [node-driver](node-driver.md) | Wake-ups, allocator and failed writes |
 | [api-timings](api-timings.md) | Delivery streams |
 | [api-limits](api-limits.md) | Limits that one client cannot exhaust |
-| [alias-records](alias-records.md) | An update that was signed twice |
-| [offline-queue](offline-queue.md) | Accepting updates while the node may not sign |
+| [one-outbox-node](one-outbox-node.md) | What a publish waits for, and the import of the old outbox |
+| [checkpoint-marks](checkpoint-marks.md) | Checkpoints compare `origin_seq`, and a mark replaces old entries |
+| [subscriber-reports-gaps](subscriber-reports-gaps.md) | Why subscribers search no other node |
+| [deployment-faults](deployment-faults.md) | Defaults, reloads and limits outside the engine |
 | [client-failover](client-failover.md) | Checkpoints |
 | [subscriber-acknowledgement](subscriber-acknowledgement.md) | When a record counts as seen |
 | [console-feed](console-feed.md) | The console's list |
@@ -63,17 +66,38 @@ M for gaps and stalls, N for the node and its tools, Q for subscribers and the A
 
 | Entry | Subject |
 |---|---|
+| [oracle](oracle.md) | One checker without exemptions |
+| [attacks-on-carriers-and-fences](attacks-on-carriers-and-fences.md) | Attacks on the one-id rules |
 | [simulation](simulation.md) | Deterministic simulation |
 | [simulator-cpu-cost](simulator-cpu-cost.md) | The real transport and CPU time in the simulator |
 | [simulator-memory](simulator-memory.md) | Fitting 3,000 nodes on one machine |
 | [rebuilt-engine-faults](rebuilt-engine-faults.md) | What the fault schedules found |
 | [attacks](attacks.md) | Attacks that have an effect |
-| [history-checker](history-checker.md) | Checking every delivery on many hosts |
-| [promise-check](promise-check.md) | An independent check of the promises |
-| [promise-check-retention](promise-check-retention.md) | The same under retention and roster changes |
 | [overload-measurements](overload-measurements.md) | Benchmarks that show overload |
 | [attacks-on-chain-votes](attacks-on-chain-votes.md) | Attacks on the rebuilt engine, and their fixes |
 | [peers](peers.md) | Comparing with gossipsub and iroh-gossip |
+
+## Bugs
+
+Each bug has one entry, `bug-ID-title.md`, with its finder, cause, fix, test and cost. The id's letter names the area: R for rosters and keys, U for updates,
+M for gaps and stalls, N for the node and its tools, Q for subscribers and the API, V for the console, and P for performance.
+[known-issues-0.6.0](known-issues-0.6.0.md) says what became of those that release 0.6.0 left open, and [changed-tests-one-id](changed-tests-one-id.md) judges the tests that changed with them.
+For the earlier fixes, [cost-of-fixes](cost-of-fixes.md) measures them together, and [changed-tests](changed-tests.md) judges the tests that they changed.
+[limits-and-contradictions](limits-and-contradictions.md) goes through the limits of release 0.2.0 that were weaker than its promises.
+
+## Signing again
+
+These entries describe releases up to 0.6.0, which signed an update again after a fault. [one-id](one-id.md) has replaced their mechanisms.
+
+| Entry | Subject |
+|---|---|
+| [stolen-key](stolen-key.md) | Which pending messages a node signs again |
+| [outdated-updates](outdated-updates.md) | One log record decides whether a restored update may be sent |
+| [alias-records](alias-records.md) | An update that was signed twice |
+| [offline-queue](offline-queue.md) | Accepting updates while the node may not sign |
+| [history-checker](history-checker.md) | Checking every delivery on many hosts |
+| [promise-check](promise-check.md) | An independent check of the promises |
+| [promise-check-retention](promise-check-retention.md) | The same under retention and roster changes |
 
 ## The first engine
 
