@@ -64,6 +64,10 @@ impl RecordedUpdates {
     pub fn record_delivery(&mut self, header: &Header) {
         let origin = header.origin();
         self.raise_end(origin.slot, Some(origin.id), FirstPrior::from_header(header));
+        // Another id may be decided under that `seq`, and the echo that would exclude it counts no longer.
+        if header.is_renumbered() {
+            self.raise_echo_floor(origin.slot);
+        }
     }
 
     /// Applies a gap over slots.
@@ -81,7 +85,7 @@ impl RecordedUpdates {
         self.raise_end(gap.last, gap.last_id, FirstPrior::Unknown);
     }
 
-    /// Records that this node has discarded its echo for the unrecorded original in `slot`.
+    /// Records that this node has discarded its echo for the unrecorded original in `slot`, or has delivered it renumbered.
     pub fn raise_echo_floor(&mut self, slot: Slot) {
         let sender = self.senders.entry(slot.sender).or_default();
         sender.echo_floor = sender.echo_floor.max(Some(slot.seq));
@@ -129,7 +133,7 @@ impl RecordedUpdates {
         slot < self.get_carrier_floor(slot.sender)
     }
 
-    /// Returns whether this node may have discarded an echo for the original in `slot`.
+    /// Returns whether this node may have forgotten an id that is decided under the `seq` of `slot`.
     pub fn is_below_echo_floor(&self, slot: Slot) -> bool {
         self.senders.get(&slot.sender).is_some_and(|sender| Some(slot.seq) <= sender.echo_floor)
     }

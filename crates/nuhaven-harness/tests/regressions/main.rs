@@ -5,9 +5,11 @@
 mod backups;
 mod disk_loss;
 mod enrolment;
+mod fence_witnesses;
 mod format_1;
 mod gaps;
 mod health;
+mod hostile_carriers;
 mod idempotency_keys;
 mod interrupted_carriers;
 mod links;

@@ -14,7 +14,11 @@ const NON_VOTERS: [usize; 3] = [0, 2, 3];
 /// Returns a run in which only [`SENDER`] has delivered publication 0, and the others cannot reach each other.
 /// `isolated_nodes` have received nothing about it.
 fn save_at_sender_only(script: &Script, isolated_nodes: &'static [usize]) -> Run {
-    let runs = (1100..1700).step_by(10).filter_map(|partition_ms| {
+    // That state does not occur if one member commits after all the others have, which the delays of the seed determine.
+    let trials = (0..8).flat_map(|seed_offset| (1100..1700).step_by(10).map(move |at_ms| (seed_offset, at_ms)));
+    let runs = trials.filter_map(|(seed_offset, partition_ms)| {
+        let mut script = script.clone();
+        script.arguments.seed += seed_offset;
         let mut run = script.start_run();
         run.run_until(1000);
         run.set_reachability(|_, receiver| !isolated_nodes.contains(&receiver));

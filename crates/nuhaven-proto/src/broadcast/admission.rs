@@ -151,13 +151,15 @@ impl Broadcast {
 
     /// Returns whether `header` is a carrier that would add a chain to the recorded updates. Its echo is charged as an
     /// incarnation, because one chain of carriers can add a window of them before any is delivered.
-    pub(super) fn carries_unknown_chain(&self, header: &Header) -> bool {
+    pub(super) fn carries_unknown_chain(&self, chain: &Chain, header: &Header) -> bool {
         let origin = header.origin_slot();
-        header.is_carrier() && origin.index() == 0 && self.recorded.get_chain(origin).is_none()
+        header.is_carrier()
+            && self.recorded.get_chain(origin).is_none()
+            && (origin.index() == 0 || !self.does_prev_hold_prior(chain, header))
     }
 
-    pub(super) fn exceeds_incarnation_rate(&mut self, header: &Header) -> bool {
-        (is_restart(header) || self.carries_unknown_chain(header))
+    pub(super) fn exceeds_incarnation_rate(&mut self, chain: &Chain, header: &Header) -> bool {
+        (is_restart(header) || self.carries_unknown_chain(chain, header))
             && self.drain_incarnation_bucket(header.slot().sender) >= INCARNATION_RATE.burst
     }
 

@@ -131,7 +131,7 @@ impl Broadcast {
         let iter_echoes =
             || self.iter_holders(origin.slot, Some(chain)).filter(|holder| holder.version.votes.contains(Votes::ECHO));
         let (has_other_id, may_have_other_id) = match state {
-            UpdateState::Recorded => (false, false),
+            UpdateState::Recorded => (false, self.recorded.is_below_echo_floor(origin.slot)),
             UpdateState::Contradicted => (true, true),
             UpdateState::Unretained => (false, true),
             UpdateState::Unrecorded | UpdateState::MaybeSkipped => {

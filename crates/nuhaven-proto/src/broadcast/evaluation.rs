@@ -150,7 +150,7 @@ impl Broadcast {
             if chain.versions[position]
                 .details
                 .as_ref()
-                .is_some_and(|details| self.carries_unknown_chain(&details.header))
+                .is_some_and(|details| self.carries_unknown_chain(chain, &details.header))
             {
                 self.charge_incarnation(reference.slot.sender);
             }
@@ -223,6 +223,9 @@ impl Broadcast {
             self.check_links(links, header, history);
         }
         (facts.are_citations_recorded, facts.has_false_reference) = (links.is_complete, links.has_mismatch);
+        // Members without that gap would wait for an invented link forever, so an honest one must have echoed first.
+        facts.is_sender_eligible &=
+            !links.needs_witness || facts.counts.echoes >= self.samples.current().thresholds.feedback_threshold;
         let header = &chain.versions[position].details.as_ref().expect("the version has a header").header;
         let awaited_prev = if is_first { self.collect_prev_facts(header, facts, history) } else { None };
         facts.is_sender_eligible &= (header.is_carrier() || !header.is_format_1())
@@ -231,7 +234,7 @@ impl Broadcast {
         // Within a chain of originals, `prior` is `prev`.
         if is_first || header.is_carrier() {
             self.collect_prior_facts(chain, header, is_decided, facts, history);
-            is_rate_limited = facts.is_sender_eligible && self.exceeds_incarnation_rate(header);
+            is_rate_limited = facts.is_sender_eligible && self.exceeds_incarnation_rate(chain, header);
             facts.is_sender_eligible &= !is_rate_limited && !self.is_refused_fork(header);
         }
         if header.is_carrier() && facts.is_sender_eligible && !chain.versions[position].votes.contains(Votes::ECHO) {

@@ -105,7 +105,7 @@ impl Chain {
         self.ends.delivered.checked_sub(1).filter(lacks_id).unwrap_or(self.ends.delivered)
     }
 
-    fn find_complete_head(&self) -> Option<&Version> {
+    pub(super) fn find_complete_head(&self) -> Option<&Version> {
         self.versions.range(self.find_slot(self.next_index)).find(|version| version.is_decided && version.is_stored())
     }
 

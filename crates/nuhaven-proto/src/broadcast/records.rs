@@ -4,6 +4,7 @@ use std::task::{Poll, ready};
 
 use super::Broadcast;
 use super::chain::Chain;
+use crate::config::GAP_DEADLINE;
 use crate::history::History;
 use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
 use crate::storage::Gap;
@@ -43,6 +44,8 @@ pub struct LinkCheck {
     pub unverified_links: u64,
     /// The log may record the cited id later, so such a link is compared again.
     pub has_mismatch: bool,
+    /// Only a gap over carriers covers a link, which may therefore be invented. `prior` covers the links up to it.
+    pub needs_witness: bool,
     /// Every link is recorded and compared.
     pub is_complete: bool,
 }
@@ -91,9 +94,28 @@ impl Broadcast {
         iter_citations(header).map(|cited| cited.slot).find(|&slot| self.is_awaited(slot))
     }
 
+    /// Skips the `prior` for which the decided head in `slot` has waited for [`GAP_DEADLINE`], if its voters may have taken
+    /// it for skipped by a gap over carriers. An honest sender's `prev` holds its `prior`, so this one is invented.
+    pub fn skip_invented_prior(&mut self, slot: Slot) -> Option<Gap> {
+        let chain = self.get_chain(slot).filter(|chain| self.now >= chain.awaited_since + GAP_DEADLINE)?;
+        let header = &chain.find_complete_head()?.details.as_ref()?.header;
+        let prior = header.prior().map(|prior| prior.slot).filter(|&prior| self.is_awaited(prior))?;
+        let mut later_chains = self.frontier.get_chains(slot.sender).iter().filter(|chain| chain.last.chain() > prior);
+        if header.prev().is_some_and(|prev| !self.frontier.contains(prev.slot))
+            || !later_chains.any(|chain| chain.last.seq.is_carrier())
+        {
+            return None;
+        }
+        let gap = Gap { first_index: self.recorded.get_end(prior), last: prior, last_id: None };
+        self.recorded.record_update_gap(gap);
+        self.wake_waiters(prior);
+        self.mark_sender_changed(slot.sender);
+        Some(gap)
+    }
+
     /// Compares the links that are recorded.
     pub(super) fn check_links(&self, check: &mut LinkCheck, header: &Header, history: &mut impl History) {
-        (check.is_complete, check.has_mismatch) = (true, false);
+        (check.is_complete, check.has_mismatch, check.needs_witness) = (true, false, false);
         for (index, link) in header.links().enumerate() {
             if check.checked_links >> index & 1 == 1 {
                 continue;
@@ -110,6 +132,8 @@ impl Broadcast {
             let is_verified = state == UpdateState::Recorded && !(is_last && history.is_pruned(link.slot));
             check.unverified_links = check.unverified_links & !(1 << index) | u64::from(!is_verified) << index;
             check.has_mismatch |= state == UpdateState::Contradicted;
+            check.needs_witness |= state == UpdateState::MaybeSkipped
+                && header.prior().is_none_or(|prior| !(prior.slot.chain()..=prior.slot).contains(&link.slot));
             check.checked_links |=
                 u64::from(!matches!(state, UpdateState::Contradicted | UpdateState::MaybeSkipped)) << index;
         }

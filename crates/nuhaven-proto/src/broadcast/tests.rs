@@ -202,7 +202,7 @@ fn sender_that_restarts_every_minute_gets_a_bounded_number_of_incarnations_per_y
     let mut header = create_chain(create_slot(1, 1, 0), prev, 1, 0).remove(0);
     for minute in 0..365 * 24 * 60 {
         node.broadcast.set_time(Duration::from_secs(60 * minute));
-        while !node.broadcast.exceeds_incarnation_rate(&header) {
+        while !node.broadcast.exceeds_incarnation_rate(&Default::default(), &header) {
             node.store_headers(std::slice::from_ref(&header));
             prev = count_votes(&mut node, &voters, &header, Votes::COMMIT).pop();
             delivery_minutes.push(minute);

@@ -10,7 +10,7 @@ use crate::broadcast::Permission;
 use crate::fence::{Claim, FencePacket, FenceReply, MAX_REPLY_SLOTS, Proposal, Resolution, SignedRequest};
 use crate::flow::Allowances;
 use crate::message::{Header, Message};
-use crate::types::{MemberId, MessageRef};
+use crate::types::{Class, MemberId, MessageRef, Transmit};
 use crate::wire::{MAX_PULL_TARGETS, Packet, Target};
 
 /// Added to the round trips between two pulls of what the replies claim.
@@ -55,7 +55,8 @@ impl Engine {
         if sender != self.member_id && !self.try_charge(sender, cost) {
             return;
         }
-        if self.acceptor.get_promise(sender, signing_key).is_none_or(|promise| promise.promised != signed) {
+        let promised = self.acceptor.get_promise(sender, signing_key).map(|promise| promise.promised);
+        if promised != Some(signed) {
             if !self.try_verify(sender, || signed.is_valid(federation, sender, signing_key)) {
                 return;
             }
@@ -63,7 +64,9 @@ impl Engine {
                 return self.send_fence_answer(sender, FencePacket::Refusal(*proof));
             }
             self.broadcast.set_promise(sender, signing_key, request.term);
-            self.proposer.expedite_retry(sender);
+            if sender != self.member_id && promised.is_none_or(|promised| promised.request.term < request.term) {
+                self.proposer.repeat_request(sender);
+            }
         }
         let slots = self.list_proposal_slots(sender, signing_key);
         if let Some(tip) = request.tip.filter(|_| slots.iter().all(|voted| voted.slot.seq.term() <= request.term)) {
@@ -267,6 +270,24 @@ impl Engine {
         let mut targets = vec![Target { slot, id: Some(last.id) }];
         targets.extend(ancestors.map(|slot| Target { slot, id: None }));
         self.broadcast.expect_messages(peer, slot);
-        self.send_packet(peer, &Packet::Pull(targets));
+        if peer != self.member_id {
+            self.send_reply(peer, &Packet::Pull(targets));
+        }
+    }
+
+    /// Serves a saved update that the log has pruned before it was stable, because an `Accept` needs the voters to hold it.
+    /// Returns false if the outbox lacks it.
+    pub(super) fn serve_from_outbox(&mut self, peer: MemberId, Target { slot, id }: Target) -> bool {
+        let Some(header) = self.publisher.find_saved(slot).filter(|header| id.is_none_or(|id| id == header.id()))
+        else {
+            return false;
+        };
+        let (reference, cost) = (header.reference(), Allowances::SIGNATURE_COST + header.message_size());
+        if self.try_charge(peer, cost)
+            && let Some(original) = self.publisher.read_signed(self.durability.log(), reference)
+        {
+            self.output.transmits.push(Transmit { peer, class: Class::Pull, bytes: original.bytes().clone() });
+        }
+        true
     }
 }

@@ -118,6 +118,7 @@ impl Engine {
                 Some((lookup, extent)) => {
                     self.responder.queue_lookup(self.now.monotonic, &self.limits, peer, lookup, extent)
                 }
+                None if self.serve_from_outbox(peer, target) => {}
                 None => self.responder.refuse_pull(peer, target.slot),
             }
         }
@@ -332,6 +333,11 @@ impl Engine {
         let offset = self.rng.random_range(0..stalls.len().max(1));
         stalls.rotate_left(offset);
         for stall in stalls {
+            if self.may_search()
+                && let Some(gap) = self.broadcast.skip_invented_prior(stall.head)
+            {
+                self.append_update_gap(gap);
+            }
             if let Some(cited) = self.broadcast.find_unlocated_citation(stall.head) {
                 self.request_later_chains(cited);
             }

@@ -1,6 +1,6 @@
 //! Routes the queries for stability, and answers those of other members.
 
-use super::Engine;
+use super::{Engine, NodeState};
 use crate::flow::Allowances;
 use crate::stability::Subject;
 use crate::types::{MemberId, Slot};
@@ -25,9 +25,11 @@ impl Engine {
         let to_report = |&slot: &Slot| ChainReport {
             chain: slot.chain(),
             delivered_end: frontier.get_next_index(slot),
-            recorded_end: recorded.get_end(slot).max(if recorded.is_below_carrier_gap(slot) { slot.end() } else { 0 }),
+            recorded_end: recorded.get_end(slot),
         };
-        slots.iter().map(to_report).collect()
+        // A sender fails its updates on reports that a slot is missing. This node may merely be behind.
+        let is_current = self.state() == NodeState::Ready && !self.following.is_following();
+        slots.iter().filter(|&&slot| is_current || frontier.contains(slot)).map(to_report).collect()
     }
 
     pub(super) fn handle_stability_reports(&mut self, peer: MemberId, reports: &[ChainReport]) {

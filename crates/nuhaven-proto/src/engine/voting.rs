@@ -8,7 +8,7 @@ use super::{Engine, Event, VoterInput};
 use crate::broadcast::{Delivery, Permission};
 use crate::flow::Allowances;
 use crate::history::LogHistory;
-use crate::storage::{DeliveryNotes, Purpose, Record};
+use crate::storage::{DeliveryNotes, Gap, Purpose, Record};
 use crate::types::{MemberId, MessageId, MessageRef, SendQueues};
 use crate::votes::FrameResult;
 use crate::wire::{Frame, Packet};
@@ -177,15 +177,17 @@ impl Engine {
         changes.decision_times.drain(..).for_each(|time| self.following.record_decision_time(time));
     }
 
+    pub(super) fn append_update_gap(&mut self, gap: Gap) {
+        tracing::warn!(last = ?gap.last, "skipping updates whose carriers no member serves");
+        if gap.last.sender == self.member_id {
+            self.handle_own_gap(gap);
+        }
+        self.durability.log().append(Record::UpdateGap(gap));
+    }
+
     fn append_delivery(&mut self, delivery: Delivery) {
         let Delivery { header, gaps, is_repeat, is_second_id, is_late, duplicate_of, unverified_links } = delivery;
-        for gap in gaps {
-            tracing::warn!(last = ?gap.last, "skipping updates whose carriers no member serves");
-            if gap.last.sender == self.member_id {
-                self.handle_own_gap(gap);
-            }
-            self.durability.log().append(Record::UpdateGap(gap));
-        }
+        gaps.into_iter().for_each(|gap| self.append_update_gap(gap));
         if is_second_id {
             self.lookups.record_second_id(header.origin());
         }

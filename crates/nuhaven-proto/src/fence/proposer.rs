@@ -143,6 +143,11 @@ impl Proposer {
         self.unanswered.entry(member).and_modify(|retry| *retry = Retry::default());
     }
 
+    /// Sends the request again at once to `member`, which has just started. It may have lost its promise with its disk.
+    pub fn repeat_request(&mut self, member: MemberId) {
+        self.unanswered.insert(member, Retry::default());
+    }
+
     /// Returns whether `reply` answers the present request or its `Prepare`.
     pub fn is_current(&self, reply: &FenceReply) -> bool {
         self.request.is_some_and(|(signed, _)| signed.request.nonce == reply.nonce)

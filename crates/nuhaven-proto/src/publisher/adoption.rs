@@ -27,9 +27,6 @@ impl Publisher {
     ///
     /// A recorded update is decided, so it and the highest proposal are ancestor and descendant in either order.
     pub fn choose_tip(&self, context: &Context<'_>, reported: Option<Proposal>) -> Option<MessageRef> {
-        let own_chains =
-            context.frontier.chains_of(self.member_id).filter(|chain| self.has_own_key(context, chain.last));
-        let delivered_term = own_chains.map(|chain| chain.last.seq.term()).max();
         let last_recorded = context
             .recorded
             .get_chains(self.member_id)
@@ -41,7 +38,7 @@ impl Publisher {
         let is_held = |update: MessageRef| self.find_signed(update).is_some() || is_recorded(context.recorded, update);
         let own =
             self.state.proposal.map(|own| Proposal { update: own.update.filter(|&update| is_held(update)), ..own });
-        let delivered = delivered_term.map(|term| Proposal { term, update: floor });
+        let delivered = self.find_delivered_term(context).map(|term| Proposal { term, update: floor });
         reported.max(own).max(delivered).and_then(|highest| highest.update).max(floor)
     }
 

@@ -303,6 +303,16 @@ impl Publisher {
         self.outbox.find_by_seq(update.slot.seq).map(|(_, header)| header).filter(|header| header.reference() == update)
     }
 
+    /// Returns the header of the saved update in `slot`, unless it is stable.
+    pub fn find_saved(&self, slot: Slot) -> Option<&Header> {
+        let (number, header) = self.outbox.find_by_seq(slot.seq)?;
+        (slot.sender == self.member_id && self.outbox.get(number).is_saved).then_some(header)
+    }
+
+    pub fn read_signed(&self, log: &mut Log, update: MessageRef) -> Option<Message> {
+        self.outbox.read_original(log, self.outbox.find_by_id(update.id)?)
+    }
+
     pub fn is_base(&self, update: MessageRef) -> bool {
         self.state.base.update == Some(update)
     }
@@ -442,6 +452,12 @@ impl Publisher {
 
     fn has_own_key(&self, context: &Context<'_>, slot: Slot) -> bool {
         context.rosters.get_signing_key(slot) == Some(self.public_keys.signing)
+    }
+
+    /// Returns the highest term of this node's key with a slot that is delivered or inside a gap.
+    fn find_delivered_term(&self, context: &Context<'_>) -> Option<u32> {
+        let chains = context.frontier.chains_of(self.member_id).filter(|chain| self.has_own_key(context, chain.last));
+        chains.map(|chain| chain.last.seq.term()).max()
     }
 
     /// Returns the batch that makes the state durable.

@@ -83,6 +83,10 @@ impl Publisher {
             }
             self.start_draining(context);
         }
+        // A gap shows a term without a message.
+        if let Some(term) = self.find_delivered_term(context).filter(|&term| term > self.known_term) {
+            self.handle_term(context, term, None);
+        }
         self.apply_roster_version(context);
         self.maintain_base(context);
         match self.phase {
@@ -166,9 +170,7 @@ impl Publisher {
 
     pub(super) fn start_fence(&mut self, context: &mut Context<'_>) {
         self.flight.clear();
-        let delivered =
-            context.frontier.chains_of(self.member_id).filter(|chain| self.has_own_key(context, chain.last));
-        let known_term = delivered.map(|chain| chain.last.seq.term()).fold(self.known_term, u32::max);
+        let known_term = self.known_term.max(self.find_delivered_term(context).unwrap_or(0));
         let Some(term) = choose_term(known_term, context.now.unix_micros, context.rng) else {
             self.phase = Phase::Exhausted;
             return;
