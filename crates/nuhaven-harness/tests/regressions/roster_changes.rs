@@ -159,7 +159,7 @@ fn update_that_is_pending_for_longer_than_the_age_limit_keeps_its_id() {
     run.finish(&[]);
 }
 
-/// Two members miss an update and its carrier, and only the sender's sample has enough echoes without them.
+/// Two members miss an update and its carrier, and no quorum is left without them.
 #[test]
 fn update_is_delivered_after_the_return_of_members_that_missed_it_and_its_carrier() {
     const RETURNING: [usize; 2] = [11, 12];

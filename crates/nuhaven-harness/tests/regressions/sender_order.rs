@@ -137,9 +137,9 @@ fn node_that_returns_after_pruning_delivers_held_messages_in_order() {
     }
 }
 
-/// Node 0 returns when the first updates of two terms are pruned. The clock of the sender steps back between those terms.
+/// Node 0 returns when the first updates are pruned. The clock of the sender steps back before its next term.
 #[test]
-fn updates_that_follow_gaps_in_two_chains_keep_their_order_despite_a_clock_step() {
+fn updates_that_follow_a_gap_keep_their_order_despite_a_clock_step() {
     let mut script = Script::new(10).with_retention(400_000, &[]);
     let published = [100, 200, 390_000, 395_000, 396_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
     let mut run = script.start_run();

@@ -1,15 +1,19 @@
-//! Attacks together with the faults that make them strongest. Each script runs with many seeds, so none depends on one timing.
+//! Attacks together with the faults that make them strongest.
 
 use std::ops::Range;
+use std::sync::mpsc;
 
 use nuhaven_harness::adversary::Behavior;
 use nuhaven_harness::report::Report;
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::{Action, Options, Simulation, Throttle};
+use nuhaven_proto::message::Message;
 use nuhaven_proto::roster::Budget;
+use nuhaven_proto::types::{Class, Votes};
 use rayon::prelude::*;
 
-use crate::support::{SimulationExt, parse_scenario};
+use crate::byzantine::Attack;
+use crate::support::{BYZANTINE, HONEST, Script, SimulationExt, parse_scenario};
 
 /// That of the random schedules. An attacker fills it, so it bounds the time that a long attack takes to simulate.
 const SMALL_BUDGET: Budget = Budget { messages_per_second: 600, bytes_per_second: 2 << 20 };
@@ -78,4 +82,28 @@ fn floods_of_the_default_budget_break_no_promise_during_faults_and_a_roster_chan
         simulation.finish()
     });
     assert_eq!(violations, [], "floods {floods:?}");
+}
+
+/// Byzantine echoes complete the quorum only at the sender. The members that lack its message get it by no pull.
+#[test]
+fn sender_that_alone_has_an_echo_quorum_sends_its_message_again() {
+    let mut attack = Attack::start(Script::new().with_load(0..1, 0..1));
+    let echo_count = usize::from(attack.thresholds().echo_threshold) - BYZANTINE.len();
+    let (message_sender, message_receiver) = mpsc::channel();
+    attack.drop_packets(move |packet| {
+        let Ok((message, _)) = Message::decode_prefix(packet.bytes.clone()) else { return false };
+        _ = message_sender.send(message);
+        packet.receiver.index() >= echo_count
+    });
+    attack.wait_for_votes();
+    let message = message_receiver.try_recv().expect("precondition: the update is sent");
+    attack.send_votes(&message, Votes::ECHO, BYZANTINE, [0]);
+    assert_eq!(attack.count_votes(&message), [echo_count, 1, 0], "precondition: only the sender is ready");
+    attack.drop_packets(|packet| packet.class == Class::Pull);
+    attack.simulation.apply_action(&Action::SuspendTimeLimits((echo_count..HONEST.end).collect()));
+    (0..2).for_each(|_| attack.wait_for_votes());
+    let delivery_count = attack.count_deliveries(&message);
+    assert!(delivery_count >= attack.thresholds().echo_threshold.into(), "delivery_count {delivery_count}");
+    attack.simulation.apply_action(&Action::SuspendTimeLimits(Vec::new()));
+    attack.assert_promises();
 }
