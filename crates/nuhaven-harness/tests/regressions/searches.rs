@@ -84,7 +84,8 @@ fn history_that_a_slow_holder_serves_is_not_a_gap() {
             run.run_for(MINUTE_MS + TOTALITY_MS);
             assert_eq!(run.list_gaps(RETURNING), []);
             assert!(!run.is_ready(RETURNING), "precondition: the transfer outlasts many deadlines");
-            run.run_for(5 * MINUTE_MS);
+            // Five minutes at 25 kB/s. Pulls that time out in its queue double the transfer.
+            run.run_for(5 * MINUTE_MS * 25_000 / uplink);
             assert_eq!(
                 (run.list_gaps(RETURNING), run.list_publications(RETURNING).len() as u64),
                 (Vec::new(), message_count)
