@@ -13,6 +13,7 @@ use std::time::Duration;
 use super::Broadcast;
 use super::chain::{Chain, Version};
 use super::tally::Tally;
+use crate::flow::compute_fair_share;
 use crate::types::{MemberId, Votes};
 
 /// Up to this total, no chain is compacted.
@@ -190,18 +191,4 @@ impl Broadcast {
             }
         }
     }
-}
-
-/// Returns the highest limit on each of the `demands` that keeps their sum within `capacity`.
-fn compute_fair_share(mut capacity: usize, demands: impl Iterator<Item = usize>) -> usize {
-    let mut demands = Vec::from_iter(demands);
-    demands.sort_unstable();
-    for (rank, &demand) in demands.iter().enumerate() {
-        let share = capacity / (demands.len() - rank);
-        if demand > share {
-            return share;
-        }
-        capacity -= demand;
-    }
-    usize::MAX
 }

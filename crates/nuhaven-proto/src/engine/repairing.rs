@@ -348,7 +348,7 @@ impl Engine {
                 && self.requester.is_searching(stall.head)
                 && self.queries.is_unreported(stall.head, self.broadcast.samples(), self.member_id);
             self.broadcast.set_head_unavailable(stall.head, is_unavailable);
-            let has_dropped_claims = self.binder.has_dropped_claims(stall.head.sender);
+            let has_dropped_claims = self.binder.has_dropped_claims(stall.head);
             let input =
                 QueryInput { stall, has_dropped_claims, claims: self.binder.get_claims(stall.head), is_fetching };
             if self.queries.plan_queries(now, &self.limits, self.broadcast.samples(), input) {

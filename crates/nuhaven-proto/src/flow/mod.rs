@@ -6,13 +6,16 @@
 //! | `usage` | Each sender's credit, and the day of quota that it can borrow |
 //! | `allowance` | The work that a peer's requests and frames may cause |
 //! | `rate` | Buckets and timers |
+//! | `share` | The fair division of a pool |
 
 mod allowance;
 mod queue;
 mod rate;
+mod share;
 mod usage;
 
 pub use allowance::Allowances;
 pub use queue::{FairQueue, Share};
 pub use rate::{Bucket, Median, Pacer, Rate, Timer};
+pub use share::compute_fair_share;
 pub use usage::Usage;

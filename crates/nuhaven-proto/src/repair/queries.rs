@@ -38,7 +38,7 @@ const FETCHED_BYTES_PER_CONFIRMATION_BYTE: usize = 32;
 pub struct QueryInput<'a> {
     pub stall: Stall,
     pub claims: &'a mut [Claim],
-    /// Votes that arrived before the chain's first message may have been dropped. No voter repeats them unasked.
+    /// Votes that arrived before the head's message may have been dropped. No voter repeats them unasked.
     pub has_dropped_claims: bool,
     /// The next message is being pulled from peers that have not refused it.
     pub is_fetching: bool,
@@ -99,7 +99,7 @@ impl Queries {
     pub fn plan_queries(&mut self, now: Duration, limits: &Limits, samples: &Samples, input: QueryInput<'_>) -> bool {
         let QueryInput { mut stall, claims, has_dropped_claims, is_fetching } = input;
         let (head, tip) = (stall.head, stall.undecided_tip);
-        if has_dropped_claims && head.index() == 0 && stall.is_head_echoed && tip.is_some() {
+        if has_dropped_claims && stall.is_head_echoed && tip.is_some() {
             let query_count = self.queries_by_chain.get(&head).map_or(0, |queries| queries.sample_query_count);
             stall.needs_all_votes |= stall.ends.voted > 0 || query_count < MAX_QUERIES_PER_CLAIM.into();
         }

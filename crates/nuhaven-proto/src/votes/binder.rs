@@ -5,9 +5,13 @@
 //!    branch* of the voter's stream.
 //! 3. It is a bare index, and the version there is on that branch.
 
+mod eviction;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
+use eviction::{Evictions, MAX_CLAIM_BYTES, MAX_UNKNOWN_IDS};
+use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
 
 use super::claims::{ChainClaims, Claim, ClaimUsage};
@@ -116,8 +120,13 @@ pub struct Binder {
     voters: Vec<VoterState>,
     /// Each sender's chains in ascending order.
     chains: MemberTable<Vec<ChainClaims>>,
+    /// The sum of [`ChainClaims::get_allocated_bytes`].
+    claim_bytes: usize,
+    evictions: MemberTable<Evictions>,
     changed_chains: Vec<Slot>,
     unknown_ids: BTreeMap<MessageRef, SmallVec<[(Voter, Votes); 2]>>,
+    /// The total length of all [`VoterState::unknown_id_queues`].
+    queued_id_count: usize,
     changed_ids: Vec<MessageRef>,
     /// The senders in whose chains a claim has exceeded its limit.
     has_dropped_claims: MemberTable<bool>,
@@ -330,6 +339,11 @@ impl Binder {
             for claim in self.get_claims(first).iter().filter(|claim| claim.mismatch_end > next_index) {
                 chain.iter().for_each(|&(_, position, _)| vote_table.clear_bit(position, MATCH_PLANE, claim.voter));
             }
+            let mismatched_voters = self.evictions[first.sender].get_mismatched_voters(first, next_index);
+            for number in mismatched_voters.into_iter().flat_map(FixedBitSet::ones) {
+                let voter = self.voters[number].voter;
+                chain.iter().for_each(|&(_, position, _)| vote_table.clear_bit(position, MATCH_PLANE, voter));
+            }
             for (rank, &(slot, position, version)) in chain.iter().enumerate() {
                 if let Some(&(_, position, Some(version))) = upcoming.next() {
                     vote_table.prefetch_words(position);
@@ -418,17 +432,13 @@ impl Binder {
             self.changed_ids.push(reference);
         }
         let queue_index = get_queue_index(votes);
-        let queue = &mut self.voters[usize::from(voter.number)].unknown_id_queues[queue_index];
-        if queue.len() == MAX_UNKNOWN_IDS_PER_VOTER
-            && let Some(oldest) = queue.pop_front().filter(|&oldest| oldest != reference)
-            && let Some(voters) = self.unknown_ids.get_mut(&oldest)
-        {
-            voters.retain(|(other, stored)| other.number != voter.number || get_queue_index(*stored) != queue_index);
-            if voters.is_empty() {
-                self.unknown_ids.remove(&oldest);
-            }
+        let number = usize::from(voter.number);
+        self.truncate_id_queue(number, queue_index, MAX_UNKNOWN_IDS_PER_VOTER - 1, Some(reference));
+        self.voters[number].unknown_id_queues[queue_index].push_back(reference);
+        self.queued_id_count += 1;
+        if self.queued_id_count > MAX_UNKNOWN_IDS {
+            self.evict_unknown_ids();
         }
-        queue.push_back(reference);
     }
 
     /// Records that `voter` has answered a query for `slot`.
@@ -453,6 +463,9 @@ impl Binder {
         slot: Slot,
         votes: Votes,
     ) -> Option<&mut Claim> {
+        if self.claim_bytes > MAX_CLAIM_BYTES {
+            self.evict_claims(table);
+        }
         let search = self.search_chain(slot);
         let (state, chains) = (&mut self.voters[usize::from(voter.number)], &mut self.chains[slot.sender]);
         let position = search.ok().and_then(|index| chains[index].find_claim(voter));
@@ -475,7 +488,12 @@ impl Binder {
         if !std::mem::replace(&mut chain.is_changed, true) {
             self.changed_chains.push(chain.chain);
         }
-        let position = position.unwrap_or_else(|| chain.push_claim(empty));
+        let position = position.unwrap_or_else(|| {
+            self.claim_bytes -= chain.get_allocated_bytes();
+            let position = chain.push_claim(empty);
+            self.claim_bytes += chain.get_allocated_bytes();
+            position
+        });
         let claim = &mut chain.claims_mut()[position];
         if claim.epoch != state.epoch {
             *claim = Claim { mismatch_end: claim.mismatch_end, limit: claim.limit, ..empty };
@@ -506,13 +524,19 @@ impl Binder {
             let chain = &mut self.chains[slot.sender][index];
             let mut retry = ChainRetry::new(table, slot);
             let is_valid = |claim: &&mut Claim| claim.epoch == self.voters[usize::from(claim.voter.number)].epoch;
+            let mismatched_voters = self.evictions[slot.sender].get_mismatched_voters(slot, next_index);
             for claim in chain.claims_mut().iter_mut().filter(is_valid) {
-                retry.bind_tips(claim, &self.voters[usize::from(claim.voter.number)].key, next_index);
+                let number = usize::from(claim.voter.number);
+                if !mismatched_voters.is_some_and(|voters| voters.contains(number)) {
+                    retry.bind_tips(claim, &self.voters[number].key, next_index);
+                }
             }
             retry.count_votes();
             chain.claims_mut().iter_mut().filter(is_valid).for_each(|claim| retry.bind_indexes(claim));
             retry.count_votes();
+            self.claim_bytes -= chain.get_allocated_bytes();
             retain_open_claims(chain, &mut self.voters, next_index, |_| {});
+            self.claim_bytes += chain.get_allocated_bytes();
             if chain.claims().is_empty() {
                 self.chains[slot.sender].remove(index);
             }
@@ -535,17 +559,17 @@ impl Binder {
             voters.retain(|(voter, _)| !is_removed[voter.member]);
             !voters.is_empty()
         });
+        self.update_totals();
     }
 
     /// Removes the claims for delivered slots, and updates each claim's voter. Call it every few seconds.
     pub fn remove_obsolete(&mut self, table: &impl VersionTable, samples: &Samples) {
         let update_voter = |voter: &mut Voter| *voter = samples.get_voter(voter.member).unwrap_or(*voter);
         for chains in self.chains.values_mut() {
-            chains.retain_mut(|chain| {
+            for chain in chains {
                 let next_index = table.get_next_index(chain.chain);
                 retain_open_claims(chain, &mut self.voters, next_index, |claim| update_voter(&mut claim.voter));
-                !chain.claims().is_empty()
-            });
+            }
         }
         let is_open = |reference: &MessageRef| reference.slot.index() >= table.get_next_index(reference.slot);
         self.unknown_ids.retain(|reference, voters| {
@@ -556,6 +580,7 @@ impl Binder {
             queue.retain(is_open);
             queue.shrink_to(2 * queue.len());
         }
+        self.update_totals();
     }
 
     /// Counts all claims again, after a change of the sample.
@@ -589,9 +614,9 @@ impl Binder {
         ids
     }
 
-    /// Returns whether votes in a chain of `sender` may have been dropped before this node knew that chain.
-    pub fn has_dropped_claims(&self, sender: MemberId) -> bool {
-        self.has_dropped_claims[sender]
+    /// Returns whether votes for `head` may have been evicted, or dropped before this node knew its chain.
+    pub fn has_dropped_claims(&self, head: Slot) -> bool {
+        (self.has_dropped_claims[head.sender] && head.index() == 0) || self.evictions[head.sender].has_lost_votes
     }
 
     /// Returns the claims in the chain of `slot`.

@@ -9,6 +9,8 @@ use crate::types::{MemberId, Slot, Votes};
 
 /// A chain with more claims gets an index by voter.
 const MAX_UNINDEXED_CLAIMS: usize = 12;
+/// A shrunk list grows by this many claims. Doubling would let a few claims fill the pool, and so force an eviction.
+const SHRUNK_GROWTH_STEP: usize = 4;
 
 /// A voter may have a newer roster.
 const MAX_UNKNOWN_SENDERS: usize = 64;
@@ -121,6 +123,7 @@ impl Claim {
 pub struct ChainClaims {
     pub chain: Slot,
     pub is_changed: bool,
+    is_shrunk: bool,
     claims: SmallVec<[Claim; 1]>,
     /// One more than the position of each voter number's claim. Empty for a short list.
     positions: Vec<u16>,
@@ -148,6 +151,9 @@ impl ChainClaims {
     }
 
     pub fn push_claim(&mut self, claim: Claim) -> usize {
+        if self.is_shrunk && self.claims.len() == self.claims.capacity() {
+            self.claims.reserve_exact(SHRUNK_GROWTH_STEP);
+        }
         self.claims.push(claim);
         self.index_claims(if self.positions.is_empty() { 0 } else { self.claims.len() - 1 });
         self.claims.len() - 1
@@ -163,6 +169,23 @@ impl ChainClaims {
                 self.positions = Vec::new();
             }
             self.index_claims(0);
+        }
+    }
+
+    /// Returns the bytes that it takes, with its part of the spare capacity of its sender's list, or 0 without claims.
+    #[inline]
+    pub fn get_allocated_bytes(&self) -> usize {
+        let claim_bytes = if self.claims.spilled() { self.claims.capacity() * size_of::<Claim>() } else { 0 };
+        let byte_count = size_of::<Self>() * 5 / 4 + claim_bytes + self.positions.capacity() * size_of::<u16>();
+        if self.claims.is_empty() { 0 } else { byte_count }
+    }
+
+    /// Frees the spare capacity. The index stays unless many claims are needed to allocate it again.
+    pub fn shrink_claims(&mut self) {
+        self.is_shrunk = true;
+        self.claims.shrink_to_fit();
+        if self.claims.len() <= MAX_UNINDEXED_CLAIMS / 2 {
+            self.positions = Vec::new();
         }
     }
 

@@ -5,7 +5,7 @@
 //! | `announcer` | Encodes this node's durable votes as frames for its subscribers |
 //! | `subscriptions` | Keeps each voter's frames in sequence, and requests what is lost |
 //! | `tips` | Resolves the steps of a frame to slots |
-//! | `binder` | Binds a voter's indexes to message ids |
+//! | `binder` | Binds a voter's indexes to message ids, and bounds the memory of unbound votes |
 //! | `vote_table`, `claims` | The votes of one pass by slot, and those that cannot be bound yet |
 
 mod announcer;
