@@ -1,5 +1,6 @@
 //! The exact thresholds and binding rules of one engine in a roster of 3,000 members. The test plays all its voters.
 
+mod full_transport;
 mod hostile_voters;
 mod memory;
 mod node;

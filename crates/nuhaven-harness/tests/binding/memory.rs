@@ -1,6 +1,6 @@
-//! The resident memory of an engine and its store while a fifth of the members fill their echo windows.
+//! The resident memory of an engine, its store and its transport while a fifth of the members fill their limits.
 //!
-//! Each test measures the whole process, so run one at a time.
+//! Each test measures the whole process, so run the ignored ones one at a time.
 
 use std::ops::Range;
 use std::path::Path;
@@ -12,7 +12,9 @@ use nuhaven_proto::roster::{Budget, Quota};
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Seq, Slot, Votes};
 use nuhaven_proto::wire::{ChainVotes, Frame};
 use nuhaven_store::{Config, DiskFileSystem};
+use rusty_fork::rusty_fork_test;
 
+use super::full_transport::create_full_endpoint;
 use super::node::{COMMITTED, ECHOED, FEEDBACK_THRESHOLD, Node};
 
 #[global_allocator]
@@ -26,6 +28,21 @@ const SAMPLE_SIZE: usize = 512;
 const CHAIN_LENGTH: u32 = 1550;
 /// Up to this many messages of each sender are delivered, one every 3 s, so that no chain is idle.
 const DELIVERED_COUNT: u32 = 100;
+
+/// An open message in the engine and the store. A shorter chain lowers the bound by this for each missing message.
+const BYTES_PER_MESSAGE: u64 = 205;
+
+struct Attack {
+    chain_length: u32,
+    link_count: usize,
+    /// The voters that echo the tips.
+    echo_count: usize,
+    /// Selects the indexes that the node gets.
+    is_sent: fn(u32) -> bool,
+}
+
+const ATTACK: Attack =
+    Attack { chain_length: CHAIN_LENGTH, link_count: 0, echo_count: HOSTILE_VOTER_COUNT, is_sent: |_| true };
 
 fn send_votes(node: &mut Node, ranks: Range<usize>, references: &[MessageRef], votes: Votes) {
     let frame =
@@ -69,25 +86,18 @@ fn read_peak_bytes() -> u64 {
     procfs::process::Process::myself().unwrap().status().unwrap().vmhwm.unwrap() << 10
 }
 
-/// The senders use most of the default budget for messages with `link_count` links, of which the node gets those that
-/// `is_sent` selects. `echo_count` voters echo the tips.
-fn assert_memory_bound(link_count: usize, echo_count: usize, is_sent: impl Fn(u32) -> bool) {
-    assert_memory_bound_after(|_| (), link_count, echo_count, is_sent);
-}
-
-fn assert_memory_bound_after(
-    prepare: fn(&mut Node),
-    link_count: usize,
-    echo_count: usize,
-    is_sent: impl Fn(u32) -> bool,
-) {
+/// The senders use most of the default budget for their messages, while the pools of unbound votes and the buffers of the
+/// transport are full.
+fn assert_memory_bound(Attack { chain_length, link_count, echo_count, is_sent }: Attack) {
     let directory = tempfile::tempdir().unwrap();
     let mut node = start_node(directory.path());
     node.run_steps(200);
     send_votes(&mut node, 0..SAMPLE_SIZE, &[], Votes::ECHO);
     node.run_steps(200);
     assert_eq!(node.engine.state(), NodeState::Ready, "precondition: the node echoes");
-    prepare(&mut node);
+    let endpoint = create_full_endpoint(&node, HOSTILE_SENDERS);
+    fill_claim_limits(&mut node);
+    println!("peak_bytes {} before the messages", read_peak_bytes());
     let (mut tips, mut prefixes) = (Vec::new(), Vec::<Vec<MessageRef>>::new());
     let keys = Vec::from_iter(HOSTILE_SENDERS.map(|sender| node.scenario.derive_key(sender.into())));
     let mut template = Draft::default();
@@ -95,7 +105,7 @@ fn assert_memory_bound_after(
     let (mut delivered_count, mut sent_count) = (0, 0);
     let messages_per_step: u16 = if link_count <= 16 { 200 } else { 75 };
     let period = u32::from(messages_per_step / 4);
-    for index in 0..CHAIN_LENGTH + CHAIN_LENGTH / period {
+    for index in 0..chain_length + chain_length / period {
         let links = prefixes.first().map_or(Vec::new(), |first| first[..link_count].to_vec());
         let mut references = Vec::new();
         for (rank, (sender, key)) in HOSTILE_SENDERS.map(MemberId).zip(&keys).enumerate() {
@@ -128,41 +138,46 @@ fn assert_memory_bound_after(
     assert_eq!(delivery_count, delivered_count * HOSTILE_SENDERS.len(), "precondition: every chain advances");
     assert!(version_count + delivery_count >= sent_count * 99 / 100, "precondition: the node stores the messages");
     // A new process has none of the pages that the allocator retains.
-    drop(node);
+    drop((node, endpoint));
     mimalloc::collect(true);
-    start_node(directory.path()).run_steps(200);
+    let mut node = start_node(directory.path());
+    node.run_steps(200);
+    let _endpoint = create_full_endpoint(&node, HOSTILE_SENDERS);
+    fill_claim_limits(&mut node);
     let peak_bytes = read_peak_bytes();
     println!("peak_bytes {peak_bytes} after a restart");
-    assert!(peak_bytes <= MAX_RESIDENT_BYTES, "peak_bytes {peak_bytes} exceeds {MAX_RESIDENT_BYTES}");
+    let missing_count = u64::from(CHAIN_LENGTH - chain_length) * HOSTILE_SENDERS.len() as u64;
+    let max_bytes = MAX_RESIDENT_BYTES - missing_count * BYTES_PER_MESSAGE;
+    assert!(peak_bytes <= max_bytes, "peak_bytes {peak_bytes} exceeds {max_bytes}");
+}
+
+rusty_fork_test! {
+    #[test]
+    fn all_attacks_with_short_chains_stay_within_their_part_of_512_mb() {
+        assert_memory_bound(Attack { chain_length: 60, link_count: 64, ..ATTACK });
+    }
 }
 
 #[test]
 #[ignore = "signs and verifies 950,000 messages"]
 fn full_windows_of_advancing_chains_stay_within_512_mb() {
-    assert_memory_bound(0, HOSTILE_VOTER_COUNT, |_| true);
+    assert_memory_bound(ATTACK);
 }
 
 #[test]
 #[ignore = "signs and verifies 950,000 messages"]
 fn full_windows_of_messages_with_links_stay_within_512_mb() {
-    assert_memory_bound(64, FEEDBACK_THRESHOLD, |_| true);
+    assert_memory_bound(Attack { link_count: 64, echo_count: FEEDBACK_THRESHOLD, ..ATTACK });
 }
 
 #[test]
 #[ignore = "signs and verifies 950,000 messages"]
 fn full_windows_that_get_no_echo_stay_within_512_mb() {
-    assert_memory_bound(16, HOSTILE_VOTER_COUNT, |index| index != DELIVERED_COUNT);
+    assert_memory_bound(Attack { link_count: 16, is_sent: |index| index != DELIVERED_COUNT, ..ATTACK });
 }
 
 #[test]
 #[ignore = "signs 950,000 messages"]
 fn advancing_chains_with_holes_stay_within_512_mb() {
-    assert_memory_bound(0, HOSTILE_VOTER_COUNT, |index| index % 2 == 1);
-}
-
-#[test]
-#[ignore = "signs and verifies 950,000 messages"]
-#[should_panic(expected = "exceeds 512000000")]
-fn known_issue_m11_full_windows_with_links_and_full_claim_limits_exceed_512_mb() {
-    assert_memory_bound_after(fill_claim_limits, 64, FEEDBACK_THRESHOLD, |_| true);
+    assert_memory_bound(Attack { is_sent: |index| index % 2 == 1, ..ATTACK });
 }

@@ -20,8 +20,10 @@ use crate::types::{MemberId, Votes};
 const MAX_ACTIVE_VERSIONS: usize = 16_384;
 /// The lagging versions that keep a tally and a header. They take about 50 MB.
 pub const MAX_LAGGING_COUNT: usize = 32_768;
-/// A larger header takes the share of several lagging versions.
-const MEAN_HEADER_SIZE: usize = 512;
+/// Larger headers of undecided versions share [`MAX_LARGE_HEADER_BYTES`], whether or not they lag.
+const MAX_SMALL_HEADER_SIZE: usize = 512;
+/// One second of the default budget.
+pub const MAX_LARGE_HEADER_BYTES: usize = 13_000_000;
 const LAG_TIMEOUT: Duration = Duration::from_secs(5);
 /// The [`Version::tally_distance`] of a version whose votes are not counted.
 const NO_TALLY: u32 = u32::MAX;
@@ -40,6 +42,11 @@ pub struct Compaction {
 impl Version {
     fn is_lagging(&self, received_before: Duration) -> bool {
         !self.is_decided && self.details.as_ref().is_none_or(|details| details.received_at < received_before)
+    }
+
+    fn get_large_header_size(&self) -> usize {
+        let size = self.details.as_ref().map_or(0, |details| details.header.bytes().len());
+        if size > MAX_SMALL_HEADER_SIZE && !self.is_decided { size } else { 0 }
     }
 
     /// Frees a header that arrived before `received_before`, unless it shows a dependency of the chain. The links of an
@@ -144,14 +151,23 @@ impl Chain {
         if let Some(share) = share {
             self.compact_to_share(share);
         }
-        let (mut kept_bytes, voted_end) = (0, self.ends.voted);
-        let max_kept_bytes = share.map_or(lagging_count, |share| share as usize) * MEAN_HEADER_SIZE;
+        let (mut kept_count, voted_end) = (0, self.ends.voted);
         let first_position = self.find_slot(self.next_index + 1).start;
         for version in self.versions.range_mut(first_position..).filter(|version| version.is_lagging(received_before)) {
-            kept_bytes +=
-                version.details.as_ref().map_or(0, |details| details.header.bytes().len().max(MEAN_HEADER_SIZE));
-            if version.index >= voted_end || kept_bytes > max_kept_bytes {
+            kept_count += u32::from(version.details.is_some());
+            if version.index >= voted_end || share.is_some_and(|share| kept_count > share) {
                 version.release_details(received_before);
+            }
+        }
+    }
+
+    /// Frees the large headers after the head and the first `share` bytes. They are read from the log when needed.
+    fn release_large_headers(&mut self, share: usize) {
+        let (mut kept_bytes, first_position) = (0, self.find_slot(self.next_index + 1).start);
+        for version in self.versions.range_mut(first_position..).filter(|version| version.get_large_header_size() > 0) {
+            kept_bytes += version.get_large_header_size();
+            if kept_bytes > share {
+                version.release_details(Duration::MAX);
             }
         }
     }
@@ -173,21 +189,54 @@ impl Compaction {
 }
 
 impl Broadcast {
-    /// Divides [`MAX_LAGGING_COUNT`] among the senders, and each sender's part among its chains, by max-min fairness.
     pub(super) fn compact_chains(&mut self, senders: &[MemberId]) {
         let now = self.now;
         self.chains.values_mut().flatten().for_each(|chain| chain.compaction.expire_deliveries(now));
+        self.shrink_queues();
         if self.version_count <= MAX_ACTIVE_VERSIONS {
             return self.chains.values_mut().flatten().for_each(|chain| chain.compaction.share = None);
         }
-        let list_counts =
-            |&sender| Vec::from_iter(self.chains[sender].iter().map(|chain| chain.count_lagging_versions(now)));
-        let counts: Vec<_> = senders.iter().map(list_counts).collect();
-        let sender_share = compute_fair_share(MAX_LAGGING_COUNT, counts.iter().map(|counts| counts.iter().sum()));
-        for (&sender, counts) in senders.iter().zip(counts) {
-            let share = compute_fair_share(sender_share, counts.iter().copied());
-            for (chain, count) in self.chains[sender].iter_mut().zip(counts) {
-                chain.release_versions(now, count, share);
+        self.divide_pool(
+            senders,
+            MAX_LAGGING_COUNT,
+            |chain| chain.count_lagging_versions(now),
+            |chain, lagging_count, share| chain.release_versions(now, lagging_count, share),
+        );
+        self.divide_pool(
+            senders,
+            MAX_LARGE_HEADER_BYTES,
+            |chain| chain.versions.iter().map(Version::get_large_header_size).sum(),
+            |chain, byte_count, share| {
+                if byte_count > share {
+                    chain.release_large_headers(share);
+                }
+            },
+        );
+    }
+
+    /// A start queues every open version at once, which takes 60 MB for full windows.
+    fn shrink_queues(&mut self) {
+        self.changes.inserted.shrink_to(MAX_ACTIVE_VERSIONS);
+        self.unannounced_chains.shrink_to(MAX_ACTIVE_VERSIONS);
+        self.chains.values_mut().flatten().for_each(|chain| chain.changed_indexes.shrink_to_fit());
+    }
+
+    /// Divides `capacity` among the senders, and each sender's part among its chains, by max-min fairness. Passes each
+    /// chain, its demand and its share to `apply_share`.
+    fn divide_pool(
+        &mut self,
+        senders: &[MemberId],
+        capacity: usize,
+        get_demand: impl Fn(&Chain) -> usize,
+        apply_share: impl Fn(&mut Chain, usize, usize),
+    ) {
+        let list_demands = |&sender| Vec::from_iter(self.chains[sender].iter().map(&get_demand));
+        let demands: Vec<_> = senders.iter().map(list_demands).collect();
+        let sender_share = compute_fair_share(capacity, demands.iter().map(|demands| demands.iter().sum()));
+        for (&sender, demands) in senders.iter().zip(demands) {
+            let share = compute_fair_share(sender_share, demands.iter().copied());
+            for (chain, demand) in self.chains[sender].iter_mut().zip(demands) {
+                apply_share(chain, demand, share);
             }
         }
     }
