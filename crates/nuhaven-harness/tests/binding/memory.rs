@@ -10,17 +10,19 @@ use nuhaven_proto::engine::{NodeState, Protocol};
 use nuhaven_proto::message::Draft;
 use nuhaven_proto::roster::{Budget, Quota};
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Seq, Slot, Votes};
-use nuhaven_proto::wire::{ChainVotes, Frame};
+use nuhaven_proto::wire::{ChainVotes, Frame, Packet};
 use nuhaven_store::{Config, DiskFileSystem};
 use rusty_fork::rusty_fork_test;
 
 use super::full_transport::create_full_endpoint;
-use super::node::{COMMITTED, ECHOED, FEEDBACK_THRESHOLD, Node};
+use super::node::{COMMITTED, DELIVERED, ECHOED, FEEDBACK_THRESHOLD, Node};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MAX_RESIDENT_BYTES: u64 = 512_000_000;
+/// The limits of the transport sum to 119 MB, to which the allocator adds.
+const MAX_TRANSPORT_BYTES: u64 = 150_000_000;
 const HOSTILE_SENDERS: Range<u16> = 2400..3000;
 const HOSTILE_VOTER_COUNT: usize = 100;
 const SAMPLE_SIZE: usize = 512;
@@ -39,10 +41,16 @@ struct Attack {
     echo_count: usize,
     /// Selects the indexes that the node gets.
     is_sent: fn(u32) -> bool,
+    fills_transport: bool,
 }
 
-const ATTACK: Attack =
-    Attack { chain_length: CHAIN_LENGTH, link_count: 0, echo_count: HOSTILE_VOTER_COUNT, is_sent: |_| true };
+const ATTACK: Attack = Attack {
+    chain_length: CHAIN_LENGTH,
+    link_count: 0,
+    echo_count: HOSTILE_VOTER_COUNT,
+    is_sent: |_| true,
+    fills_transport: false,
+};
 
 fn send_votes(node: &mut Node, ranks: Range<usize>, references: &[MessageRef], votes: Votes) {
     let frame =
@@ -86,16 +94,15 @@ fn read_peak_bytes() -> u64 {
     procfs::process::Process::myself().unwrap().status().unwrap().vmhwm.unwrap() << 10
 }
 
-/// The senders use most of the default budget for their messages, while the pools of unbound votes and the buffers of the
-/// transport are full.
-fn assert_memory_bound(Attack { chain_length, link_count, echo_count, is_sent }: Attack) {
+/// The senders use most of the default budget for their messages, while the pools of unbound votes are full.
+fn assert_memory_bound(Attack { chain_length, link_count, echo_count, is_sent, fills_transport }: Attack) {
     let directory = tempfile::tempdir().unwrap();
     let mut node = start_node(directory.path());
     node.run_steps(200);
     send_votes(&mut node, 0..SAMPLE_SIZE, &[], Votes::ECHO);
     node.run_steps(200);
     assert_eq!(node.engine.state(), NodeState::Ready, "precondition: the node echoes");
-    let endpoint = create_full_endpoint(&node, HOSTILE_SENDERS);
+    let endpoint = fills_transport.then(|| create_full_endpoint(&node, HOSTILE_SENDERS));
     fill_claim_limits(&mut node);
     println!("peak_bytes {} before the messages", read_peak_bytes());
     let (mut tips, mut prefixes) = (Vec::new(), Vec::<Vec<MessageRef>>::new());
@@ -142,7 +149,7 @@ fn assert_memory_bound(Attack { chain_length, link_count, echo_count, is_sent }:
     mimalloc::collect(true);
     let mut node = start_node(directory.path());
     node.run_steps(200);
-    let _endpoint = create_full_endpoint(&node, HOSTILE_SENDERS);
+    let _endpoint = fills_transport.then(|| create_full_endpoint(&node, HOSTILE_SENDERS));
     fill_claim_limits(&mut node);
     let peak_bytes = read_peak_bytes();
     println!("peak_bytes {peak_bytes} after a restart");
@@ -153,8 +160,34 @@ fn assert_memory_bound(Attack { chain_length, link_count, echo_count, is_sent }:
 
 rusty_fork_test! {
     #[test]
-    fn all_attacks_with_short_chains_stay_within_their_part_of_512_mb() {
+    fn full_claim_limits_and_short_chains_stay_within_their_part_of_512_mb() {
         assert_memory_bound(Attack { chain_length: 60, link_count: 64, ..ATTACK });
+    }
+
+    #[test]
+    fn full_transport_stays_within_150_mb() {
+        let (node, _) = Node::start();
+        let initial_bytes = read_peak_bytes();
+        let _endpoint = create_full_endpoint(&node, HOSTILE_SENDERS);
+        let byte_count = read_peak_bytes() - initial_bytes;
+        println!("byte_count {byte_count}");
+        assert!(byte_count <= MAX_TRANSPORT_BYTES, "byte_count {byte_count} exceeds {MAX_TRANSPORT_BYTES}");
+    }
+}
+
+#[test]
+fn sample_is_queried_for_a_stalled_slot_whose_votes_may_have_been_evicted() {
+    for is_pool_full in [false, true] {
+        let (mut node, first) = Node::start_voting();
+        assert_eq!(node.send_ends(0.., &first, DELIVERED), 1);
+        if is_pool_full {
+            fill_claim_limits(&mut node);
+        }
+        let second = node.sign_message(Some(&first), 0);
+        node.push_message(&second);
+        node.run_steps(200);
+        let query = (node.voters[0], Packet::Query(vec![second.header().slot()]));
+        assert_eq!(node.sent_packets.contains(&query), is_pool_full);
     }
 }
 
@@ -180,4 +213,12 @@ fn full_windows_that_get_no_echo_stay_within_512_mb() {
 #[ignore = "signs 950,000 messages"]
 fn advancing_chains_with_holes_stay_within_512_mb() {
     assert_memory_bound(Attack { is_sent: |index| index % 2 == 1, ..ATTACK });
+}
+
+#[test]
+#[ignore = "signs and verifies 950,000 messages"]
+#[should_panic(expected = "exceeds 512000000")]
+fn known_issue_m11_full_windows_claim_limits_and_transport_exceed_512_mb() {
+    let is_sent = |index| index != DELIVERED_COUNT;
+    assert_memory_bound(Attack { link_count: 16, is_sent, fills_transport: true, ..ATTACK });
 }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::{count_votes, list_references};
-use crate::broadcast::compaction::MAX_LAGGING_COUNT;
+use crate::broadcast::compaction::{MAX_LAGGING_COUNT, MAX_LARGE_HEADER_BYTES};
 use crate::broadcast::{Broadcast, Ends};
-use crate::message::Header;
+use crate::message::{Draft, Header};
 use crate::roster::Quota;
 use crate::sample::Samples;
 use crate::test_support::{TestNode, create_chain, create_key, create_slot};
@@ -162,6 +162,38 @@ fn lagging_headers_with_honest_votes_are_freed_above_the_limit() {
     }
     let header_count = chain.iter().filter_map(|header| node.broadcast.get_header(header.reference())).count();
     assert_eq!(header_count, 1 + MAX_LAGGING_COUNT, "the head and its share");
+}
+
+/// Returns the first `length` headers of `sender`, each with 64 links.
+fn create_linked_chain(sender: u16, length: u32, links: &[Header]) -> Vec<Header> {
+    let (key, mut draft) = (create_key(sender), Draft::default());
+    draft.content.links = list_references(links).into_iter().collect();
+    let create_header = |index| {
+        draft.slot = create_slot(sender, 1, index);
+        let header = draft.clone().sign(&key).unwrap().header().clone();
+        draft.prev = Some(header.reference());
+        header
+    };
+    (0..length).map(create_header).collect()
+}
+
+#[test]
+fn recent_large_headers_are_freed_above_their_share_and_read_again_for_delivery() {
+    let mut node = TestNode::new(100);
+    let links = Vec::from_iter((10..74).flat_map(|sender| create_chain(create_slot(sender, 1, 0), None, 1, 0)));
+    links.iter().for_each(|header| deliver_message(&mut node, header));
+    let chains = [(1, 8000), (2, 1000)].map(|(sender, length)| create_linked_chain(sender, length, &links));
+    node.store_headers(&create_chain(create_slot(3, 1, 0), None, LONG_CHAIN_LENGTH, 0));
+    chains.iter().for_each(|chain| node.store_headers(chain));
+    node.apply_rules();
+    release_memory_at(&mut node, 1);
+    let [long_count, short_count] = chains
+        .each_ref()
+        .map(|chain| chain.iter().filter_map(|header| node.broadcast.get_header(header.reference())).count());
+    let expected_count = MAX_LARGE_HEADER_BYTES / chains[0][1].bytes().len();
+    assert!(short_count == 1000 && (long_count + short_count).abs_diff(expected_count) <= 2, "long_count {long_count}");
+    let voters = node.list_voters();
+    assert_eq!(count_votes(&mut node, &voters, &chains[0][7999], Votes::COMMIT), list_references(&chains[0]));
 }
 
 #[test]
