@@ -20,6 +20,7 @@ let this node's own pulls use up an honest peer's probes.
 **Fixed later.** One vote for the tip of an advancing chain allocated a tally for each of its versions, and a start loaded every unvoted header: [lagging-versions](lagging-versions.md).
 The log stored each roster version whole: [roster-transfer](roster-transfer.md#ranges-and-differences).
 
-**Open.** Each structure has a bound, but their sum exceeds 512 MB. Full windows of 600 hubs with 64 links per message, together with the full claim limits of 100 voters, took 590 MB without the transport
-(`known_issue_m11_full_windows_with_links_and_full_claim_limits_exceed_512_mb`). The claims add about 160 MB, because each voter can name 7,000 chains of its own. A total for all voters
-would need an eviction order that keeps the honest ones, and was not designed. The transport's limits allow another 119 MB.
+The limits of unbound votes per voter summed to 160 MB, and claims in active chains had none: [memory-pools](memory-pools.md).
+
+**Open.** Each structure has a bound, but their [sum](../docs/performance.md#memory) exceeds 512 MB. Full windows and pools take 469 MB, and 578 MB with full transport buffers
+(`known_issue_m11_full_windows_claim_limits_and_transport_exceed_512_mb`).

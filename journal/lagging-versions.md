@@ -26,7 +26,7 @@ and 100 voters echo the tips. Each figure is the peak resident size in MB of one
 | Smaller windows, all senders hubs, no headers kept at a start; message format 2 | 0.93 million | 383, 422 | 64 links: 577, 620 | 268, 268 | 485, 540 |
 | Headers bounded in bytes, and prefetched only if decided | 0.93 million | 345, 390 | 64 links, 177 echoes: 433, 433 | 239, 236 | 423, 423 |
 
-In the last row, the test also returns the allocator's free pages before the restart. With full claim limits too, its 433 MB become 590, which [stays open](bug-M11-resource-bounds.md).
+In the last row, the test also returns the allocator's free pages before the restart. With full claim limits too, its 433 MB became 590, which led to [memory-pools](memory-pools.md).
 
 **Wrong guesses.** We expected the tallies to be the whole problem. A heap profile found three more causes.
 
