@@ -51,4 +51,4 @@ With a real endpoint whose buffers are full, the peak is 549 to 578 MB, so **the
 | Smaller send buffers | 17 MB | At 48 MiB, [honest packets were lost](memory-bounds.md#lower-limits) |
 | Keep lagging versions only on disk, in the engine and the store | Up to 190 MB | The only one that is enough for the measured runs. Each rule that scans a chain would have to wait for lookups; not built |
 
-**Wrong guess.** We expected the claims to be the whole gap. They were under half of it: the transport had never been measured together with the engine.
+**Wrong guesses.** We expected the heap to peak under the attack, but the profile put the peak in the restart, at 342 against 333 MB. The test of the endpoint first asserted its calculated 119 MB, which omits the allocator.
