@@ -31,8 +31,8 @@ const CHAIN_LENGTH: u32 = 1550;
 /// Up to this many messages of each sender are delivered, one every 3 s, so that no chain is idle.
 const DELIVERED_COUNT: u32 = 100;
 
-/// An open message in the engine and the store. A shorter chain lowers the bound by this for each missing message.
-const BYTES_PER_MESSAGE: u64 = 205;
+/// An open message in the engine, the store and the allocator. A shorter chain lowers the bound by this for each missing message.
+const BYTES_PER_MESSAGE: u64 = 260;
 
 struct Attack {
     chain_length: u32,
