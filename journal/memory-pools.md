@@ -32,12 +32,13 @@ The limits per voter stay, so that a few voters in a small roster cannot take th
 **Cost.** If all 512 voters are ahead in all 3,000 chains, about half of their claims fit. All retain the same chains, and the node requests their streams again every 2 s until the rest fits. That case was tested in the binder, not timed.
 A committee of 128 fits, also beside the attack.
 
-BENCH
+`bench-node --nodes 3000 --rate 1000 --mtu 60000`, with both versions at the same time on a busy machine, eight times: the engine thread took 129 to 169 µs per delivery (mean 144), against 138 to 155 (mean 146) before.
+The CPU time of evictions under attack was not measured.
 
 ## Result
 
 The figures and the sum of all limits are in [performance](../docs/performance.md#memory). The run that took 590 MB now takes 468 MB. The changes were not measured separately at full size.
-SHORT
+With chains of 60 messages, the pools together lower the peak from 327 to 237 MB (one run each).
 
 With a real endpoint whose buffers are full, the peak is 549 to 578 MB, so **the target is still missed**. The endpoint alone adds 125 to 131 MB in three runs, where its limits sum to 119.
 
