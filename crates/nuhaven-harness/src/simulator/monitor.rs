@@ -150,7 +150,9 @@ impl Monitor {
 
     /// Returns the monitor for a copy of this node's data directory.
     pub fn create_clone(&self) -> Self {
-        Self { sent_originals: self.sent_originals.clone(), ..Self::new(self.member) }
+        let grounds = VoteGrounds { skipped_prevs: self.grounds.skipped_prevs.clone(), ..VoteGrounds::default() };
+        let (sent_originals, former_votes) = (self.sent_originals.clone(), self.former_votes.clone());
+        Self { sent_originals, former_votes, grounds, ..Self::new(self.member) }
     }
 
     /// Records that the disk was wiped or rolled back.
