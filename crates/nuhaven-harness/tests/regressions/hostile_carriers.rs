@@ -113,7 +113,7 @@ fn link_to_a_real_update_below_a_gap_over_carriers_is_delivered() {
 /// then stable, so node 0 signs a reply that nobody echoes, and no member reports a missing link.
 #[test]
 #[should_panic(expected = "known issue: the reply blocks its sender")]
-fn known_issue_reply_to_a_stranded_update_whose_index_has_another_id_blocks_its_sender() {
+fn known_issue_u72_reply_to_a_stranded_update_whose_index_has_another_id_blocks_its_sender() {
     let mut run = Script::new(20).with_byzantine(6..7, "silent").start_run();
     let slot = create_slot(6, Seq::new(1, HIGH_INCARNATION, 0));
     let [stranded, other] = ["stranded", "other"]
