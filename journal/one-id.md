@@ -33,6 +33,8 @@ always has such a reply at the head of its queue.
 | A query for every link (f7e09ab) | 744, 716, 710 | 1,435, 1,070, 909 | 68.8, 67.4, 67.3 |
 | A query only for links to older roster versions (0f5261c) | 608, 594, 596 | 1,161, 756, 757 | 63.0, 61.8, 61.7 |
 
+Over seeds 11 to 26, with 8 s of load, the median p99 was 765 ms for ddf6299 and 783 ms for the new engine, and the means were 826 and 791 ms. Single seeds differ by up to 30% in either direction, so three runs cannot show 10%.
+
 Delivery reports in the frames would not have helped much, and we did not build them. A report is a fourth round of votes, so by calculation it costs a fresh link 130 to 150 ms instead of about 200.
 
 The query is unnecessary within a version. Any delivery there goes back to a quorum of commits, so as many honest members are *ready* as a query would show to have *delivered*, and ready votes outlive a roster change.
