@@ -26,6 +26,8 @@ pub use violations::{Promise, Violation, Violations};
 
 /// Time within which a reachable node must deliver what another honest node has delivered.
 pub const TOTALITY_LIMIT: Duration = Duration::from_secs(5);
+/// Time within which 99% of the deliveries must follow their request.
+pub const LATENCY_LIMIT: Duration = Duration::from_secs(2);
 /// A range becomes a gap when no reachable member has served it for this time.
 pub const GAP_DEADLINE: Duration = Duration::from_secs(5);
 /// The time of something that did not happen.

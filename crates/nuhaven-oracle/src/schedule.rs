@@ -16,6 +16,7 @@ pub struct Schedule {
     /// Whether some node's retention can end within the run.
     pub is_pruning: bool,
     /// The time from the acceptance of an update to its first delivery, apart from outages of its sender.
+    /// Without it, [`crate::LATENCY_LIMIT`] does not apply either.
     pub publish_limit: Option<Duration>,
     /// Roster version 1.
     pub first_roster: Roster,

@@ -311,6 +311,19 @@ fn accepted_update_is_delivered_within_the_publish_limit() {
 }
 
 #[test]
+fn update_reaches_unaffected_nodes_within_two_seconds_at_p99() {
+    let mut fixture = Fixture::new();
+    fixture.schedule.publish_limit = Some(to_time(7000));
+    fixture.assert_mutation(&[], |run| run.logs[READER][SECOND].0 = 2120);
+    fixture.logs[READER][SECOND].0 = 2121;
+    fixture.assert_mutation(&[Latency], |_| {});
+    for (node, expected) in [(READER, &[][..]), (0, &[]), (1, &[Latency])] {
+        let outage = [Event::Suspend(vec![node]), Event::Resume(vec![node])];
+        fixture.assert_mutation(expected, |run| run.add_events(200, outage));
+    }
+}
+
+#[test]
 fn reachable_node_delivers_within_the_time_limit() {
     let mut fixture = Fixture::new();
     fixture.assert_mutation(&[Totality], |run| run.logs[READER].truncate(SECOND));

@@ -29,7 +29,7 @@ pub enum Promise {
     Checkpoints,
     /// A gap covers only what no reachable member serves.
     Gaps,
-    /// An accepted update is delivered within the schedule's `publish_limit`.
+    /// An accepted update is delivered within the schedule's `publish_limit`, and everywhere within 2 s at p99.
     Latency,
     /// A node exited, refused a valid request, or never delivered a reachable sender's update.
     Liveness,

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod gaps;
 mod identity;
+mod latency;
 mod logs;
 mod publishing;
 mod senders;
@@ -52,6 +53,9 @@ pub fn check_history(schedule: &Schedule, history: &History) -> Verdict {
     let mut verdict = Verdict { violations: history.violations.clone(), ..Verdict::default() };
     identity::check_identity(&context, &mut verdict.violations);
     senders::check_chains(&context, &mut verdict.violations);
+    if schedule.publish_limit.is_some() {
+        latency::check_percentile(&context, &mut verdict.violations);
+    }
 
     let check_node = |node: &NodeHistory| {
         let mut verdict = Verdict::default();
