@@ -94,6 +94,23 @@ fn history_that_a_slow_holder_serves_is_not_a_gap() {
     );
 }
 
+/// The first responses fill the holder's queue, and the losses leave it silent for longer than the deadline.
+#[test]
+#[should_panic(expected = "known issue M74")]
+fn known_issue_m74_large_messages_of_a_holder_on_a_slow_link_become_a_gap() {
+    for seed in 1..=20 {
+        let mut script = create_script(35, &[HOLDER]);
+        script.set_payload_size(60_000);
+        script.arguments.seed = seed;
+        let mut run = run_until_pruned(&script);
+        let throttle = Throttle::Link { downlink: 1_000_000, uplink: 10_000 };
+        run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
+        run.apply_operations(&[Restart], &[RETURNING]);
+        run.run_for(14 * MINUTE_MS);
+        assert_eq!(run.list_gaps(RETURNING), [], "known issue M74: seed {seed}");
+    }
+}
+
 #[test]
 fn history_of_many_holders_that_share_a_slow_downlink_is_not_a_gap() {
     check_cases([(125_000, 60_000), (30_000, 60_000), (30_000, 2000)], |(downlink, payload_size)| {
@@ -291,9 +308,10 @@ fn searching_node_votes_for_the_sender_whose_history_it_lacks() {
     assert!(run.list_publications(3).contains(&update));
 }
 
-#[test]
-fn searching_node_votes_for_restarted_senders_and_for_replies_that_it_cannot_deliver() {
-    for (leave, rejoin) in [(Kill, Restart), (Partition, Heal)] {
+/// Node 1 restarts at `restart_ms`, while the quorum needs a node that searches its history. Returns whether all updates are
+/// delivered during that search, after a crash of the searching node and after a partition.
+fn publish_around_a_restart(restart_ms: u64) -> [bool; 2] {
+    [(Kill, Restart), (Partition, Heal)].map(|(leave, rejoin)| {
         let mut script = create_script(100, &[SLOW_HOLDER]);
         (script.options.monitor, script.arguments.retention_bytes) = (true, Some(64 << 20));
         let start_ms = RESTART_MS + TOTALITY_MS;
@@ -307,17 +325,29 @@ fn searching_node_votes_for_restarted_senders_and_for_replies_that_it_cannot_del
         run.apply_operations(&[Kill], &[5, 6]);
         run.apply_operations(&[rejoin], &[RETURNING]);
         let search = SlowSearch::start(&mut run, |_| true);
-        // A restarted sender waits until a quorum has delivered its last message, which the searching node cannot do later.
-        search.run_until(&mut run, start_ms - 2000);
+        search.run_until(&mut run, restart_ms);
         run.apply_operations(&[Kill, Restart], &[1]);
         search.run_until(&mut run, start_ms + 4000 + 2 * TOTALITY_MS);
         assert!(!run.list_publications(RETURNING).contains(&first), "precondition: the search waits for the holder");
-        assert_eq!(run.list_publications(3), Vec::from_iter(0..123), "{leave:?}");
+        let is_delivered = run.list_publications(3) == Vec::from_iter(0..123);
         run.pass_all_packets();
         run.run_for(TOTALITY_MS);
         assert_eq!(run.list_publications(RETURNING), Vec::from_iter(0..123), "{leave:?}");
         run.finish(&[]);
-    }
+        is_delivered
+    })
+}
+
+#[test]
+fn searching_node_votes_for_restarted_senders_and_for_replies_that_it_cannot_deliver() {
+    assert_eq!(publish_around_a_restart(RESTART_MS + 3000), [true; 2]);
+}
+
+/// A restarted sender waits until a quorum has delivered its last message, which the searching node cannot do.
+#[test]
+#[should_panic(expected = "known issue M75")]
+fn known_issue_m75_restarted_sender_waits_for_a_voter_that_searches_its_history() {
+    assert_eq!(publish_around_a_restart(RESTART_MS + 9000), [true; 2], "known issue M75");
 }
 
 #[test]

@@ -65,15 +65,15 @@ fn catch_up_of_one_sender_stays_within_the_size_limit_and_the_working_space() {
 fn backlog_is_fetched_under_load_with_a_small_log() {
     for workload in ["--nodes 64", "--nodes 30 --payload-size 65536 --rate 120"] {
         let faults = "--faults crash --fault-fraction 0.001 --fault-at 1";
-        let mut scenario = parse_scenario(&format!("{workload} {faults} --duration 10"));
+        let mut scenario = parse_scenario(&format!("{workload} {faults} --retention-bytes 64000000 --duration 10"));
         let node = scenario.faults[0].nodes[0];
-        // It prunes the messages that its replies cite while they wait.
-        scenario.publications.iter_mut().filter(|item| item.node == node).for_each(|item| item.links.clear());
-        let mut simulation = Simulation::new(
-            scenario,
-            Options { full_quorums: true, retention_bytes_by_node: [(node, 64_000_000)].into(), ..Options::default() },
-        )
-        .unwrap();
+        // A node refuses a link that it has pruned, so no reply waits for the crashed node.
+        let senders = Vec::from_iter(scenario.publications.iter().map(|item| item.node));
+        for item in &mut scenario.publications {
+            item.links.retain(|&link| item.node != node && senders[link as usize] != node);
+        }
+        remove_old_links(&mut scenario, Duration::from_secs(2));
+        let mut simulation = Simulation::new(scenario, Options { full_quorums: true, ..Options::default() }).unwrap();
         simulation.run_until_ms(12_000);
         assert_eq!(simulation.get_engine(node).get_status().backlog_messages, 0, "{workload}");
         simulation.assert_all_delivered();

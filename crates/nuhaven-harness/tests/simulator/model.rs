@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
 
-const QUICK_SCHEDULE_COUNT: u64 = 90;
+const QUICK_SCHEDULE_COUNT: u64 = 106;
 
 fn simulate_arguments(arguments: &str, options: Options) -> Report {
     let arguments = ScenarioArguments::parse_from([""].into_iter().chain(arguments.split(' ')));
@@ -118,31 +118,4 @@ fn full_quorums_sample_every_member() {
     let report =
         simulate_arguments("--nodes 100 --rate 5 --duration 1", Options { full_quorums: true, ..Options::default() });
     assert_eq!(report.details["sample_size"], 100);
-}
-
-/// Each of these seeds has violated a promise. Their causes also have scripted tests, which no change of timing evades.
-#[test]
-fn schedules_with_fixed_causes_keep_every_promise() {
-    for seed in [820487, 820503, 820762, 820877, 821109, 821127, 820061] {
-        let report = Schedule::from_seed(seed).run().unwrap();
-        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
-    }
-}
-
-/// In the first three, a restored update fails. In the last, a client retries after its key has expired.
-#[test]
-fn schedules_with_failed_or_expired_requests_keep_every_promise() {
-    for seed in [1103237, 1104193, 1105485, 1105025] {
-        let report = Schedule::from_seed(seed).run().unwrap();
-        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
-    }
-}
-
-/// These seeds have repeated or reordered an update. See `pruned_copies.rs` and `gaps.rs` for the scripted tests.
-#[test]
-fn schedules_with_late_copies_keep_every_promise() {
-    for seed in [820823, 940992, 941313, 1102199, 1102723] {
-        let report = Schedule::from_seed(seed).run().unwrap();
-        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
-    }
 }

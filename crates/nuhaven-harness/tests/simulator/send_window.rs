@@ -38,6 +38,19 @@ fn goodput_holds_when_cpus_are_the_limit() {
     check_overload("", Options { cpu_share: 0.02, ..Options::default() }, 200, &[Promise::TotalityTime]);
 }
 
+/// The overloaded run of the previous test. Release 0.6.0 stays below 3.7 s with seeds 0 to 3.
+#[test]
+#[should_panic(expected = "known issue M10")]
+fn known_issue_m10_fourfold_cpu_overload_exceeds_the_totality_limit() {
+    for seed in 0..8 {
+        let workload =
+            format!("--nodes 10 --duration 15 --payload-size 4096 --quiet-senders 1 --rate 800 --seed {seed}");
+        let options = Options { cpu_share: 0.02, ..Options::default() };
+        let max_totality_ms = Simulation::new(parse_scenario(&workload), options).unwrap().finish().max_totality_ms;
+        assert!(max_totality_ms <= 5000.0, "known issue M10: max_totality_ms is {max_totality_ms} with seed {seed}");
+    }
+}
+
 #[test]
 fn goodput_holds_when_disks_are_the_limit() {
     check_overload("", Options { disk_mib_per_second: Some(1.0), ..Options::default() }, 160, &[]);

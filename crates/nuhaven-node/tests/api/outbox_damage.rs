@@ -36,7 +36,7 @@ fn create_unsaved_updates(node_count: usize, state: MessageState) -> (Network, [
 fn unsaved_update_survives_one_damaged_copy() {
     for state in [MessageState::Queued, MessageState::Pending] {
         for copy_index in 0.. {
-            let (mut network, _) = create_unsaved_updates(10, state);
+            let (mut network, _) = create_unsaved_updates(2, state);
             let Some(&(file, offset)) = find_bytes(&network.nodes[0], b"closed").get(copy_index) else {
                 assert!(copy_index > 0, "precondition: the log has the payload");
                 break;
@@ -44,6 +44,24 @@ fn unsaved_update_survives_one_damaged_copy() {
             network.nodes[0].file_system.flip_bit(file, offset, 0).unwrap();
             assert_eq!(read_sent_texts(&mut network), ["closed", "open"], "{state:?}, copy_index {copy_index}");
         }
+    }
+}
+
+/// A queued update has no copy at any peer, and the node writes its own second copy only after 2 s.
+#[test]
+#[should_panic(expected = "known issue N37")]
+fn known_issue_n37_one_damaged_sector_fails_an_update_that_was_queued_just_before_a_stop() {
+    // On a busy host, one stop may take longer than that.
+    for _ in 0..5 {
+        let mut network = Network::create(2, |_| {});
+        let node = &mut network.nodes[0];
+        node.start();
+        let request = create_request(node, "closed", "timeout_ms=0").body(format!("{:^60000}", "closed"));
+        assert_eq!(request.expect_json::<Receipt>(202).state, MessageState::Queued);
+        node.stop();
+        let (file, offset) = find_bytes(node, b"closed")[0];
+        node.file_system.flip_bit(file, offset, 0).unwrap();
+        assert_eq!(read_sent_texts(&mut network), ["closed"], "known issue N37");
     }
 }
 

@@ -52,7 +52,7 @@ fn keys_outlive_the_size_limit_and_expire_at_the_age_limit() {
     store.commit_records(&Vec::from_iter(keys.iter().copied().map(Record::SavedKey)));
     prune_earlier_entries(&mut store, 1);
     store.advance_minutes(120).unwrap();
-    assert!((1..12).contains(&count_key_files(&disk)), "key_file_count {}", count_key_files(&disk));
+    assert!((1..8).contains(&count_key_files(&disk)), "key_file_count {}", count_key_files(&disk));
     assert_eq!(store.reader.get_statistics().repair_count, 0);
     assert!(store.reader.get_statistics().entry_count > 10, "the keys must not displace every delivery");
 

@@ -37,6 +37,19 @@ fn assert_group_access(path: &Path) {
     fs::read_dir(path).into_iter().flatten().for_each(|entry| assert_group_access(&entry.unwrap().path()));
 }
 
+/// The log holds the payloads of queued updates.
+#[test]
+fn only_the_owner_can_read_a_data_directory_outside_a_shared_volume() {
+    let testnet = Testnet::start(1);
+    testnet.publish_message(0, b"patient list");
+    let directory = &testnet.nodes[0].data_directory;
+    let get_mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    assert_eq!(get_mode(directory), 0o700);
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let segments = Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|extension| extension == "log")));
+    assert!(!segments.is_empty() && segments.iter().all(|path| get_mode(path) == 0o600), "{segments:?}");
+}
+
 #[test]
 fn node_continues_under_another_user_id_on_a_group_writable_volume() {
     let testnet = create_shared_volume(2);
