@@ -62,3 +62,5 @@ Each of these rejected a correct run, and the rule was changed to what the API d
 - A limit of 5 s until a restarted node is `ready`. The limits for its deliveries and for its own updates remain, and it must be `ready` at the end.
 - `availability` and `coverage`: an outage without a listed fault, a listed crash that no client saw, and small retention that pruned nothing.
 - With pruning, the check of a 404 against what that node had pruned, and of other content under a live key. Both run only without pruning.
+
+The p99 of 2 s was missing too, until [the check of the changed tests](changed-tests-one-id.md) restored it.

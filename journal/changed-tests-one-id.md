@@ -1,0 +1,61 @@
+# Tests that changed with one id per update
+
+A model-labelled check of the diff from ddf6299, by a model that wrote none of it. At 88ffe51, 361 Rust test names were gone, 366 were new, and 170 kept their name with another body.
+I read the diff of those 170, and judged deleted tests by their names and their successors' names. The console's tests were judged from their author's description.
+
+## Verdicts
+
+| Change | Verdict | Action |
+|---|---|---|
+| Tests of aliases, copies, signing again, `keys_full`, `outbox/` files, and the client's gap search are deleted | Justified: the mechanisms are gone. Scripts on carriers replace them, and most add the oracle | |
+| Waits of 60 s before a gap became 5 s, and the holder that pauses for 50 s is gone | Justified by the gap deadline | |
+| Stranded updates get 80 to 90 s instead of 40 to 60. Displaced updates fail. A false id of a pruned update is an unverified link | Justified by S1, S4, F4 and R1 | |
+| Disk bounds add the working space. M64's test has 32 MiB of it | Justified, and not vacuous: 39 MB against 115 MB without the limit. With 8 and 16 MiB the peaks are 28 and 35 MB, above the bound; only tests can set those | |
+| Key merges, M11, R27, R42, tokens, readiness, the console, and the coalition's size | As strict | |
+| The promise check no longer required a p99 of 2 s. No list said so | **Weakened** | Restored as `rules/latency.rs`. It has a unit test, and has not yet judged real processes |
+| `goodput_holds_when_cpus_are_the_limit` accepts late deliveries | **Weakened, and a regression.** Seeds 0 to 3 take 3.5 to 3.6 s at ddf6299, and now 6.6, 3.6, 5.4 and 5.8 s. Untraced | `known_issue_m10_fourfold_*` |
+| A sender restarts before its updates, not between them, during a search | **Weakened, and a regression** | `known_issue_m75` has the old timing |
+| A new case of 60 kB messages behind 10 kB/s was dropped after it failed | **Weakened.** The journal names the transport's pause after losses, which is no small fix | `known_issue_m74` |
+| The new case of 2 kB messages behind 10 kB/s got 12.5 minutes instead of 5 after it failed | Accepted: the old case keeps its limit, and the new one scales it by the link. The duplicates are M5 | |
+| `outbox_damage` waits 3 s before it damages a queued update, and has 10 members | **Weakened, and a regression:** a queued file had two copies at once. A pending update always waited | `known_issue_n37`; one damaged copy is tested with 2 members again |
+| `backlog_is_fetched_under_load_with_a_small_log` limited only the returning node | **Weakened** without need | All nodes have 64 MB again. No reply waits for the crashed node, because its other links would be pruned |
+| `keys_outlive_the_size_limit_*` has 4,000 keys and allows 11 files | Fewer keys are justified by the horizon. More files are not: there are 5 | 7 again |
+| `only_the_owner_can_read_queued_updates` is deleted | **Weakened:** nothing checked the modes of the log, which has those payloads now | New test in `volumes.rs`. The old outbox also reset a widened mode, which is not tested |
+| Release 0.3.0's fixture is read for one sender, a new key does not repair a damaged update, and a failover can repeat an old copy | **Regressions**, which their authors declared | U71, U70 and U7 |
+| The pinned seeds of M61 and M70 are deleted | **Weakened:** their scripts show neither bug | Listed as open without a test |
+| 16 other pinned seeds remained | Meaningless, since seeds give other schedules | 16 more consecutive seeds instead |
+| The precondition of `save_at_sender_only` tries 8 seeds | As strict: no assertion selects the seed | |
+
+## Promises and rules
+
+The oracle has a rule for each promise of the brief. These parts of [Promises](../docs/promises.md) have only scripted tests: "a slow node delays no other", 422 for other content if nodes prune,
+"prunes only at its limits", no "not found" during a recovery in the simulator, "a revoked key cannot publish" beyond the signature's roster version, and no confirmation after a failed write.
+Of the old checks, [three more](oracle.md#what-the-python-checker-had-and-the-oracle-lacks) are lost. The 5 s until `ready` and the check that a listed fault happened have no reason in the design.
+
+## What the rules cover
+
+499 of the seeds 0 to 499 near 88ffe51, with a temporary patch that printed `Limits` and judged each history again without one exemption. Seed 424, a flood, was stopped unfinished.
+Seed 14 violated `checkpoints` there: a stream ended before a record that its node had. It passes at 9a54545, and I did not trace whether a fix or the timing caused that.
+The schedules have 5,992 honest members. 308 schedules (62%) are inside all limits; 77 exceed limit 1, 29 limit 2, none limit 3, and 132 limit 4. Only 3 have more than 40 nodes, so samples are rarely true subsets.
+
+| Rule | Schedules without an exemption | Honest senders covered | Schedules that need the exemption |
+|---|---|---|---|
+| Authenticity, one id per `seq`, no id twice in a log, causal order of honest messages | 100% | 100% | |
+| One chain, one id per update, order of acceptance | 85% | 98.6%, and 80% of the 415 that lose or damage data | 0 (limit 1) |
+| No `late` record | 62% | 78%; the others only until a gap of theirs | 2 (limit 4) |
+| No renumbering without a steep step | 56% | 73% | 3 (stall), 1 (limit 4) |
+| Totality; delivery of accepted updates | 100% | 100% | 0 (limit 2) |
+| 5 s from the first delivery | 94% | 95% of the messages | 0 (limit 2) |
+| 5 s after an outage, not 10 s | 70% | 71% | 3 (pruning), each at a node with a gap |
+| No accepted update fails | 66%, apart from senders that lose data | 63% | Not measured; 2,198 of 211,783 updates failed |
+| A cursor stays valid | 70% | 71% | Not measured |
+| Latency | 0%: only the promise check has it | | |
+
+`Limits::new` reads only the schedule. Limits 1 and 3 match the design, except that one period exempts a sender for the whole run. The others are wider:
+
+- Limit 4 is "nodes prune, and there is a roster step or a data loss", not "a gap covers carriers of two chains". It also permits renumbering.
+- Limit 2 lifts the rules for failures, gaps without pruning, status 410 and final health for the whole run, also for unrelated senders. The old roster schedules always checked final health.
+- Pruning is no limit, but permits `outcome_unknown` and `unknown_link` for every update, and 5 s more for every message after an outage. After a flipped bit, any later failure of that sender is permitted.
+- Some exemptions depend on results: evidence against a sender, a log's gaps, and when a stranded message has spread. One that never spreads lifts liveness for every update; that happened in no schedule.
+
+No schedule needed the exemptions of limit 1 or 2, so the random schedules never reach a fork or a stranded update. Only the scripts do.
