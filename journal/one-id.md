@@ -78,4 +78,5 @@ sender's pending updates. The sender now also needs reports, from enough members
 | In a directory that has never fenced, a queued update is overtaken only by a *later* term or update of another one | Failing all of them would keep U35: wipe, queue, restart, and the update fails. At first we compared the clocks in every directory, and a test with a clock two hours behind then sent a stale update from a backup (U69). A directory that was in use now needs no clock. |
 | A key can have two uses: a client's, and a later fetched one | After a restore, the fetched one is a client's too or a thief's. Choosing one by timestamps hid the other after a raised age limit (U31), so a lookup takes whichever matches. |
 | An overdue sender repeats its `Prepare` to 16 members per second, not to all | In an overload every sender is overdue, and 3,000 of them would send 9 million requests. |
+| A new key renumbers all that its old key has signed | At first it did so only on evidence or after a steep step. In 1 of about 4,500 schedules a rotated sender stayed cut off for 172 s, and its carrier then lacked two honest echoes until the stall timeout. Presumably those members had discarded their echo of the original, and could no longer compare its id. |
 | An own update stays in the outbox until it is stable | The log may prune it earlier (R40). It costs a second write of the node's own payloads. |

@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rayon::prelude::*;
 
 use super::Context;
-use crate::{Message, NodeHistory, Promise, Violations};
+use crate::{Message, NodeHistory, Promise, Seq, Violations};
 
 const SIGNATURE_BATCH_SIZE: usize = 1024;
 
@@ -53,11 +53,16 @@ fn check_seqs(context: &Context, violations: &mut Violations) {
     renumbered.sort_unstable();
     renumbered.dedup();
 
+    let rosters = context.schedule.list_rosters();
     for &(seq, index) in &renumbered {
         let message = &context.messages[index];
-        if !context.limits.may_renumber(message, seq, context.history.end) {
-            violations
-                .add(Promise::Consistency, format_args!("{message} was renumbered to {seq:?} without a steep step"));
+        let get_key = |seq: Seq| rosters.get(seq.roster_version().checked_sub(1)?)?.get_key(message.sender);
+        let has_new_key = get_key(seq).is_some_and(|key| Some(key) != get_key(message.origin_seq));
+        if !has_new_key && !context.limits.may_renumber(message, seq, context.history.end) {
+            violations.add(
+                Promise::Consistency,
+                format_args!("{message} was renumbered to {seq:?} without a steep step or a new key"),
+            );
         }
     }
     let is_unique = |(index, message): &(usize, &Message)| {

@@ -235,7 +235,8 @@ impl Publisher {
             || self.state.renumbered_version == continuation.roster_version
             // Members that have pruned it cannot compare its id.
             || context.recorded.is_below_carrier_gap(origin_slot)
-            || context.rosters.get_signing_key(origin_slot).is_none_or(|key| context.evidence.contains_key(&key))
+            // Members discard their echoes for a retired key, and may hold evidence against it.
+            || !self.has_own_key(context, origin_slot)
             || !(context.can_keep_seq)(origin_slot.seq.roster_version());
         let (seq, prev) = (continuation.get_next_seq(true), continuation.last_slot.or(self.state.base.slot));
         let carrier = CarrierDraft { seq, prev, is_renumbered, original: &original }.sign(&self.key);
