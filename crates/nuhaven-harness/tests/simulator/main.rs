@@ -12,6 +12,7 @@ mod model;
 mod oracle;
 mod repair;
 mod replayed_history;
+mod restart_backlog;
 mod rosters;
 mod routes;
 mod rules;

@@ -10,3 +10,4 @@ mod loopback;
 mod network;
 mod path_mtu;
 mod sessions;
+mod slow_links;
