@@ -291,7 +291,7 @@ impl Log {
         if marks != Marks::default() {
             self.marks.insert(self.deliveries.len(), marks);
         }
-        let ticks = (at.as_micros() as u64).div_ceil(TICK_MICROS).try_into().unwrap_or(u32::MAX);
+        let ticks = at.as_nanos().div_ceil(u128::from(TICK_MICROS) * 1000).try_into().unwrap_or(u32::MAX);
         self.deliveries.push(Delivery { message, ticks });
     }
 
