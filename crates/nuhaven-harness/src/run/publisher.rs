@@ -73,6 +73,10 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
         idempotency_key: Some(format_content_type(index)),
         ..Request::new(host.scenario.generate_payload(index))
     };
+    // A node waits 1 s for an unknown link before it refuses the request.
+    if host.scenario.arguments.retention_bytes.is_some() {
+        remove_pruned_links(host, node, &mut request.links).await;
+    }
     let mut throttle_permit = None;
     let count_disk_losses = || node.observation.lock().history.closed_logs.len();
     loop {
