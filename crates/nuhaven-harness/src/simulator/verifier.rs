@@ -1,5 +1,6 @@
 //! A verifier whose results all simulated nodes share.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +14,11 @@ use super::cost::{Work, WorkMeter};
 
 /// Signing key, id and signature: all inputs of a signature check.
 type SignatureInput = ([u8; 32], MessageId, [u8; 64]);
+
+thread_local! {
+    /// Creating a verifier runs its self-test, which costs more than a signature check.
+    static VERIFIER: RefCell<BatchVerifier> = RefCell::new(BatchVerifier::new([0; 32]));
+}
 
 #[derive(Default)]
 pub struct VerificationResults {
@@ -34,7 +40,7 @@ impl Verifier for MeteredVerifier {
             let input = (*key, header.id(), header.signature());
             let cached = self.results.signatures.get(&input).map(|is_valid| *is_valid);
             cached.unwrap_or_else(|| {
-                let is_valid = BatchVerifier::new([0; 32]).verify_signatures(&[*item])[0];
+                let is_valid = VERIFIER.with_borrow_mut(|verifier| verifier.verify_signatures(&[*item])[0]);
                 self.results.signatures.insert(input, is_valid);
                 is_valid
             })
@@ -53,7 +59,7 @@ impl Verifier for MeteredVerifier {
         {
             return true;
         }
-        let is_valid = BatchVerifier::new([0; 32]).verify_payload(message);
+        let is_valid = VERIFIER.with_borrow_mut(|verifier| verifier.verify_payload(message));
         if is_valid {
             self.results.messages.insert(id, message.bytes().clone());
         }
