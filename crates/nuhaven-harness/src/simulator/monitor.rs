@@ -274,15 +274,14 @@ impl Monitor {
                 None => self.add_violation(Promise::Liveness, format_args!("sent a malformed control packet")),
             },
             Class::Inject | Class::Push | Class::Pull => {
-                // A carrier need not be durable, because no later process signs in its term.
-                let Some(header) = decode_own_header(self.member, transmit).filter(|header| !header.is_carrier())
-                else {
-                    return;
-                };
+                let Some(sent) = decode_own_header(self.member, transmit) else { return };
+                // Only the original of a carrier must be durable, because no later process signs in the carrier's term.
+                let header = sent.to_original();
                 let (reference, log) = (header.reference(), &self.durable);
                 let has_signature = |value: &Bytes| memchr::memmem::find(value, &header.signature()).is_some();
                 if self.sent_originals.insert(reference)
                     && !log.headers.contains_key(&reference)
+                    && !log.headers.contains_key(&sent.reference())
                     && !log.entry_values.iter().rev().any(has_signature)
                 {
                     self.add_violation(

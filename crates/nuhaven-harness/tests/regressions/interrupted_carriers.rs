@@ -2,10 +2,11 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use nuhaven_harness::scenario::Network;
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume};
-use nuhaven_harness::simulator::Action;
+use nuhaven_harness::simulator::{Action, DiskSpeed, Throttle};
 use nuhaven_proto::types::Class;
 use nuhaven_proto::wire;
 
@@ -17,6 +18,25 @@ const UPDATE_COUNT: u32 = 60;
 fn change_roster_everywhere(run: &mut Run) {
     run.add_members(0);
     run.list_honest_nodes().into_iter().for_each(|node| run.simulation.apply_action(&Action::ApplyRoster { node }));
+}
+
+/// After a power loss, the sender would not know an update that the others have delivered.
+#[test]
+fn carrier_waits_for_the_sync_of_its_original() {
+    let mut run = Script::new(5).start_run();
+    let first = run.publish_update(SENDER);
+    run.run_for(TOTALITY_MS);
+    let speed = DiskSpeed { fsync_time: Duration::from_secs(2), bytes_per_second: None };
+    run.simulation.apply_action(&Action::SetThrottle(vec![SENDER], Some(Throttle::Disk(speed))));
+    let second = run.publish_update(SENDER);
+    run.run_for(10);
+    change_roster_everywhere(&mut run);
+    run.run_for(1500);
+    run.assert_publications(0..5, &[first]);
+    run.simulation.apply_action(&Action::SetThrottle(vec![SENDER], None));
+    run.run_for(2 * TOTALITY_MS);
+    run.assert_publications(0..5, &[first, second]);
+    run.finish(&[]);
 }
 
 /// A full disk ends the log at each of its syncs in turn.

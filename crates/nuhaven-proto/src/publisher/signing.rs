@@ -189,7 +189,7 @@ impl Publisher {
                 self.flight.pop_unsent();
                 self.read_slot(context, reference)?
             }
-            None => self.sign_carrier(context)?,
+            None => self.sign_carrier(context, durable_batch)?,
         };
         self.flight.record_sending(now, context.limits, message.header());
         Some(message)
@@ -225,10 +225,13 @@ impl Publisher {
         None
     }
 
-    /// A carrier need not be durable, because no later process signs in its term.
-    fn sign_carrier(&mut self, context: &mut Context<'_>) -> Option<Message> {
+    /// A carrier need not be durable, because no later process signs in its term. Its original must be, like any sent update.
+    fn sign_carrier(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
         let continuation = self.get_continuation(context).filter(|continuation| continuation.hold.is_none())?;
         let (number, _) = self.outbox.iter_signed(continuation.last_origin_seq).next()?;
+        if self.outbox.get(number).batch > durable_batch {
+            return None;
+        }
         let original = self.read_original(context, number)?;
         let origin_slot = original.header().slot();
         let is_renumbered = original.header().is_format_1()
