@@ -20,6 +20,10 @@ pub(super) const MIN_RELOCATION_BUDGET: u64 = 256 << 10;
 impl Flusher {
     /// Prunes a log that starts above `max_bytes`. The reserve provides the space for that on a full disk.
     pub(super) fn apply_lowered_limit(&mut self) -> Result<(), StoreError> {
+        // The reserve of a higher limit would displace history.
+        if self.shared.state.read().reserve_size > self.get_max_reserve_size() {
+            self.release_reserve()?;
+        }
         if self.is_over_limit(SyncPlan::default())? || self.find_expired_key_file().is_some() {
             self.release_reserve()?;
             self.close_full_segment()?;

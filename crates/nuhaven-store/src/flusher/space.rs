@@ -119,6 +119,10 @@ impl Flusher {
             * (self.estimate_closing_size(state)
                 + (self.estimate_relocation_size(state) + message_bytes).min(max_copied_size));
         let size = if state.reserve_size < min_size { min_size + min_size / 4 } else { state.reserve_size };
-        size.min(self.config.max_bytes / RESERVE_DIVISOR)
+        size.min(self.get_max_reserve_size())
+    }
+
+    pub(super) fn get_max_reserve_size(&self) -> u64 {
+        self.config.max_bytes / RESERVE_DIVISOR
     }
 }

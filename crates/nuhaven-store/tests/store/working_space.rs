@@ -145,6 +145,19 @@ fn lowered_limit_keeps_the_newest_history_whatever_the_size_of_the_old_segments(
 }
 
 #[test]
+fn reserve_of_a_higher_limit_displaces_no_history() {
+    let disk = MemoryFileSystem::default().with_sector_size(4096);
+    let mut store = TestStore::try_open(disk.clone(), Config::new(1)).unwrap();
+    store.deliver_messages(&create_chain(0, 0..1, PAYLOAD_SIZE));
+    drop(store);
+    disk.allocate_file(FileId::Reserve, 2 * MAX_BYTES).unwrap();
+    let mut store = open_store(&disk, 2);
+    create_backlog(1, 2).chunks(1).for_each(|messages| store.deliver_messages(messages));
+    assert!(get_history_bytes(&store) > MAX_BYTES / 2, "{:?}", disk.list_files());
+    assert!(disk.get_used_bytes() <= MAX_BYTES, "{:?}", disk.list_files());
+}
+
+#[test]
 fn pruning_reads_no_message() {
     let disk = MemoryFileSystem::default().with_read_time(Duration::from_secs(1));
     let config = Config { max_bytes: 16 * MAX_BYTES, scrub_bytes_per_second: 0, ..Config::new(1) };
