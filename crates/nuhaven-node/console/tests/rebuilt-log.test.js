@@ -175,7 +175,8 @@ testPage("resumes with the origin of a renumbered record, and compacts its check
     { ...record, id: "1".repeat(64), sender_id, seq: createSeq(6, 0), origin_seq: createSeq(5, 1) },
   ];
   const body = lines.map((line) => `${JSON.stringify(line)}\n`).join("");
-  await page.route(/v1\/deliveries.*accept_gap/, (route) => route.fulfill({ body }), { times: 1 });
+  const headers = { "Nuhaven-End-Cursor": record.cursor };
+  await page.route(/v1\/deliveries.*accept_gap/, (route) => route.fulfill({ body, headers }), { times: 1 });
   await restartCutOff({ deleteData: true });
   await page.locator(`#message-${"1".repeat(64)}`).waitFor();
   const request = await page.waitForRequest(/v1\/deliveries.*accept_gap/);

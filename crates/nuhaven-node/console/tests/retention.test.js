@@ -50,6 +50,8 @@ testPage("marks the messages that every peer pruned while the node was down", as
   await page.locator(`#message-${displayedId}`).waitFor();
   await localNode.killProcess();
   const ids = await publishUntilPruned(nodes.slice(1));
+  // A running node also serves recent messages from memory.
+  for (const node of nodes.slice(1)) await restartWithSmallRetention(node);
   await localNode.startProcess();
   const marks = page.locator("#feed .error", { hasText: `from ${remoteNode.name}` });
   await page.locator(`#message-${ids.at(-1)}`).waitFor({ timeout: GAP_TIMEOUT_MS + TIMEOUT_MS });
