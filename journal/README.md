@@ -67,6 +67,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | Entry | Subject |
 |---|---|
 | [oracle](oracle.md) | One checker without exemptions |
+| [one-id-integration](one-id-integration.md) | A carrier that left before its original was durable, and a reserve that displaced history |
 | [attacks-on-carriers-and-fences](attacks-on-carriers-and-fences.md) | Attacks on the one-id rules |
 | [simulation](simulation.md) | Deterministic simulation |
 | [simulator-cpu-cost](simulator-cpu-cost.md) | The real transport and CPU time in the simulator |

@@ -15,4 +15,4 @@ The assignment is model-labelled.
 | A stated limit | M15, R27 | One holder proves nothing, and a readiness check cannot be enforced. |
 | Open | M5, M10 (CPU), M11 (votes), M12, M45, M59, M61, M70, P1 | [Known issues](../docs/known-issues.md) |
 
-The redesign added U70, U71 and [U72](one-id-review.md#confirmed-and-open).
+The redesign added U70, U71, [U72](one-id-review.md#confirmed-and-open), M74, M75 and N37, and M10 became worse.
