@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::frontier::Frontier;
 use crate::message::Header;
 use crate::storage::Gap;
-use crate::types::{MemberId, MessageId, Seq, Slot};
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
 /// The recorded prefix of one chain of originals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,13 +28,24 @@ pub enum FirstPrior {
     Update(Seq),
 }
 
-impl FirstPrior {
+/// The fields of a delivered header, besides its original, that change [`RecordedUpdates`]. The log stores them for its replay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdateFields {
+    first_prior: FirstPrior,
+    is_renumbered: bool,
+}
+
+impl UpdateFields {
+    /// For a delivery before log format 6.
+    pub const LEGACY: Self = Self { first_prior: FirstPrior::Unknown, is_renumbered: false };
+
     pub fn from_header(header: &Header) -> Self {
-        match header.prior() {
-            _ if header.origin_slot().index() > 0 => Self::Unknown,
-            None => Self::Absent,
-            Some(prior) => Self::Update(prior.slot.seq),
-        }
+        let first_prior = match header.prior() {
+            _ if header.origin_slot().index() > 0 => FirstPrior::Unknown,
+            None => FirstPrior::Absent,
+            Some(prior) => FirstPrior::Update(prior.slot.seq),
+        };
+        Self { first_prior, is_renumbered: header.is_renumbered() }
     }
 }
 
@@ -62,10 +73,14 @@ impl RecordedUpdates {
 
     /// Applies a delivery of an original or a carrier.
     pub fn record_delivery(&mut self, header: &Header) {
-        let origin = header.origin();
-        self.raise_end(origin.slot, Some(origin.id), FirstPrior::from_header(header));
+        self.record_update(header.origin(), UpdateFields::from_header(header));
+    }
+
+    /// Applies a delivery whose header is not at hand.
+    pub fn record_update(&mut self, origin: MessageRef, fields: UpdateFields) {
+        self.raise_end(origin.slot, Some(origin.id), fields.first_prior);
         // Another id may be decided under that `seq`, and the echo that would exclude it counts no longer.
-        if header.is_renumbered() {
+        if fields.is_renumbered {
             self.raise_echo_floor(origin.slot);
         }
     }
@@ -92,7 +107,7 @@ impl RecordedUpdates {
     }
 
     /// Applies a record or a gap that ends at `last`. Only the first call for a chain sets its `first_prior`.
-    pub fn raise_end(&mut self, last: Slot, last_id: Option<MessageId>, first_prior: FirstPrior) {
+    fn raise_end(&mut self, last: Slot, last_id: Option<MessageId>, first_prior: FirstPrior) {
         let chains = &mut self.senders.entry(last.sender).or_default().chains;
         match search_chains(chains, last) {
             Ok(index) if chains[index].last < last => chains[index] = UpdateChain { last, last_id, ..chains[index] },

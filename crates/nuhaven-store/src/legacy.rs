@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::recorded::{FirstPrior, RecordedUpdates};
+use nuhaven_proto::recorded::{RecordedUpdates, UpdateFields};
 use nuhaven_proto::storage::{OutdatedUpdates, SavedKey, UnsavedUpdate, to_displaced_reference};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
@@ -184,7 +184,7 @@ impl Record {
             Self::Prune(last_slots) => LogRecord::Prune(last_slots.clone(), last_slots, 0),
             Self::Version(version) => LogRecord::Version(version),
             Self::Delivery(delivery, prev, terms) => {
-                LogRecord::Delivery(delivery.into(), prev, FirstPrior::Unknown, terms)
+                LogRecord::Delivery(delivery.into(), prev, UpdateFields::LEGACY, terms)
             }
             Self::CompactVotes(bytes) => LogRecord::CompactVotes(bytes),
             Self::Clock(micros) => LogRecord::Clock(micros, WallClock::default()),

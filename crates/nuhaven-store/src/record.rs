@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message};
-use nuhaven_proto::recorded::FirstPrior;
+use nuhaven_proto::recorded::UpdateFields;
 use nuhaven_proto::storage::{EntryKey, Origin, SavedKey};
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -54,7 +54,7 @@ pub enum LogRecord {
     /// A new message, and the votes for it in the same sync.
     Version(StoredVersion),
     /// With the slot of `prev` for the first delivery of an incarnation.
-    Delivery(StoredDelivery, Option<Slot>, FirstPrior, HeaderTerms),
+    Delivery(StoredDelivery, Option<Slot>, UpdateFields, HeaderTerms),
     /// The encoded [`CompactVote`]s of one sync.
     CompactVotes(Bytes),
     /// A reading of the log's clock.

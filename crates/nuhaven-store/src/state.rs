@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::Message;
-use nuhaven_proto::recorded::{FirstPrior, RecordedUpdates};
+use nuhaven_proto::recorded::{RecordedUpdates, UpdateFields};
 use nuhaven_proto::types::{KeyHash, MessageRef, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
@@ -388,10 +388,10 @@ impl State {
             }
             LogRecord::Entry(entry, prev) => {
                 let terms = entry.as_delivery().map(|delivery| list_header_terms(None, &delivery.notes));
-                self.apply_entry(entry, prev, FirstPrior::Unknown, &terms.unwrap_or_default());
+                self.apply_entry(entry, prev, UpdateFields::LEGACY, &terms.unwrap_or_default());
             }
-            LogRecord::Delivery(delivery, prev, first_prior, terms) => {
-                self.apply_entry(StoredEntry::Delivery(delivery), prev, first_prior, &terms)
+            LogRecord::Delivery(delivery, prev, fields, terms) => {
+                self.apply_entry(StoredEntry::Delivery(delivery), prev, fields, &terms)
             }
             LogRecord::Clock(micros, wall_clock) => {
                 self.set_clock(micros);
@@ -440,7 +440,7 @@ impl State {
         self.log.open_versions.discard_message(to_mirror_reference(reference), Votes::NONE);
     }
 
-    fn apply_delivery(&mut self, delivery: &StoredDelivery, prev: Option<Slot>, first_prior: FirstPrior) {
+    fn apply_delivery(&mut self, delivery: &StoredDelivery, prev: Option<Slot>, fields: UpdateFields) {
         let (MessageRef { slot, id }, origin) = (delivery.reference, delivery.get_origin());
         self.retain_offset(delivery.location.offset);
         let time = delivery.notes.delivered_at_micros | UNDATED_BIT;
@@ -449,7 +449,7 @@ impl State {
         self.log.open_versions.close_slots(slot.index(), slot);
         self.log.legacy_outbox.unsaved.remove(&delivery.reference);
         self.log.frontier.advance(slot, Some(id), prev);
-        self.log.recorded.raise_end(origin.slot, Some(origin.id), first_prior);
+        self.log.recorded.record_update(origin, fields);
         if delivery.carried.is_some() {
             self.active_segment_mut().has_carriers = true;
             self.log.carried_floors.extend(delivery.get_record().map(|record| record.slot));
@@ -460,9 +460,9 @@ impl State {
         }
     }
 
-    fn apply_entry(&mut self, entry: StoredEntry, prev: Option<Slot>, first_prior: FirstPrior, header_terms: &[Term]) {
+    fn apply_entry(&mut self, entry: StoredEntry, prev: Option<Slot>, fields: UpdateFields, header_terms: &[Term]) {
         match entry {
-            StoredEntry::Delivery(ref delivery) => self.apply_delivery(delivery, prev, first_prior),
+            StoredEntry::Delivery(ref delivery) => self.apply_delivery(delivery, prev, fields),
             StoredEntry::Gap(gap, _) => {
                 self.log.gap_floors.extend([gap.last]);
                 self.log.open_versions.close_slots(self.log.frontier.get_next_index(gap.last), gap.last);

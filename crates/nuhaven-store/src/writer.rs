@@ -7,7 +7,7 @@ use std::sync::{Arc, atomic::Ordering};
 use bytes::Bytes;
 use foldhash::HashMap;
 use nuhaven_proto::message::Message;
-use nuhaven_proto::recorded::FirstPrior;
+use nuhaven_proto::recorded::UpdateFields;
 use nuhaven_proto::storage::{
     EntryKey, Found, Gap, Lookup, LookupOwner, MAX_ENTRY_SIZE, NotInMemory, Record, SavedKey, Storage,
 };
@@ -253,7 +253,7 @@ impl Storage for Writer {
                 }
                 let prev = header.prev().filter(|_| reference.slot.index() == 0).map(|prev| prev.slot);
                 let terms = list_header_terms(Some(header), notes);
-                Operation::Record(LogRecord::Delivery(delivery, prev, FirstPrior::from_header(header), terms))
+                Operation::Record(LogRecord::Delivery(delivery, prev, UpdateFields::from_header(header), terms))
             }
             Record::UpdateGap(gap) => {
                 overlay.update_gaps.push((batch, gap));
