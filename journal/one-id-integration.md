@@ -35,3 +35,11 @@ The listing of the data directory decided it.
 
 - `random_schedules_keep_every_promise` failed once on an earlier commit without a message. A panic in a shared rayon thread probably goes to the captured output of another test.
 - Schedule 81 (`flood-carrier`, 37 nodes, 162 s) takes 7 minutes and 3 GB, and sets the duration of that test.
+
+## The store replayed a delivery with its own copy of the rule
+
+The review's fix for renumbered records raised the echo floor in `RecordedUpdates::record_delivery`. The store has no header when it replays a delivery, so it called the
+lower-level `raise_end` itself, and a restart lost the floor. The store's model test, which uses the engine's function, failed at seed 0 with "no prefix of the appends".
+Nobody had run it, because the fix changed no file of the store. We first took it for a loss of data at a crash, and searched the store's history, which had no change.
+
+The fields that the rule reads are now one type, `UpdateFields`, which the log stores, and `raise_end` is private.

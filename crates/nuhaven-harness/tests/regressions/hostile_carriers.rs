@@ -14,9 +14,13 @@ use crate::script::{
 };
 
 /// The majorities of 11 members overlap across one rotation. The new key gets a second id recorded in a renumbered carrier,
-/// which node 0 misses, and then carries that id under the `seq` of the first.
+/// which node 0 misses, and then carries that id under the `seq` of the first. The voters may restart in between.
 #[test]
 fn id_of_a_renumbered_record_never_gets_the_seq_of_another() {
+    check_cases([false, true], check_renumbered_record);
+}
+
+fn check_renumbered_record(should_restart: bool) {
     let mut run = Script::new(11).with_byzantine(10..11, "silent").start_run();
     let slot = create_slot(10, Seq::new(1, HIGH_INCARNATION, 0));
     let [first, second] = ["first", "second"]
@@ -34,6 +38,10 @@ fn id_of_a_renumbered_record_never_gets_the_seq_of_another() {
         run.send_message(&draft.sign(&key).unwrap());
         run.run_for(TOTALITY_MS);
         assert_eq!(run.list_updates(1).len(), 2, "precondition: the second id is recorded");
+        if should_restart && is_renumbered {
+            run.apply_operations(&[Kill, Restart], &Vec::from_iter(1..10));
+            run.run_for(TOTALITY_MS);
+        }
     }
     run.pass_all_packets();
     run.run_for(TOTALITY_MS);
