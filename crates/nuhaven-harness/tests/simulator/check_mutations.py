@@ -165,7 +165,7 @@ MUTATIONS = [
         "broadcast/records.rs",
         "matches!(state, UpdateState::Recorded | UpdateState::Unretained)",
         "false",
-        FAULTS_TEST,
+        "simulator::oracle::carrier_of_a_recorded_update_adds_no_record",
         "NoDuplicates",
     ),
     Mutation(

@@ -1,8 +1,14 @@
 //! Runs that only the oracle judges. check_mutations.py breaks the product in one way per promise, and expects one of
 //! them to fail with that promise.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::{Action, Options, Simulation};
+use nuhaven_proto::message::Header;
+use nuhaven_proto::types::Class;
+use nuhaven_proto::wire;
 
 use crate::support::{HONEST, Script, SimulationExt};
 
@@ -36,6 +42,35 @@ fn roster_change_restart_and_disk_loss_under_load_keep_every_promise() {
         simulation.apply_operation_at(6000, operation, [1]);
     }
     simulation.run_until_ms(15_000);
+    assert_eq!(assert_promises_without_limits(simulation), 0);
+}
+
+/// The sender receives only probes, so it carries an update that the others have recorded. That carrier is the `prev` of
+/// its second update.
+#[test]
+fn carrier_of_a_recorded_update_adds_no_record() {
+    const SENDER: usize = 0;
+    let mut simulation = start_script(Script::new());
+    simulation.apply_at(2000, Action::SuspendTimeLimits(vec![SENDER]));
+    let has_carrier = Arc::new(AtomicBool::new(false));
+    let has_seen_carrier = has_carrier.clone();
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        let is_carrier = Header::decode(packet.bytes.clone()).is_ok_and(|header| header.is_carrier());
+        has_seen_carrier.fetch_or(is_carrier, Ordering::Relaxed);
+        let control = (packet.class == Class::Control).then(|| wire::Packet::decode(&packet.bytes)).flatten();
+        packet.receiver.index() != SENDER
+            || matches!(control, Some(wire::Packet::Probe(_) | wire::Packet::ProbeReply(_)))
+    })));
+    simulation.add_publication(SENDER, 200, Vec::new());
+    simulation.apply_at(5000, Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    assert_eq!(simulation.list_deliveries(1).len(), 1, "precondition: the original is recorded");
+    HONEST.for_each(|node| simulation.apply_action(&Action::ApplyRoster { node }));
+    simulation.add_publication(SENDER, 200, Vec::new());
+    simulation.apply_at(12_000, Action::SuspendTimeLimits(Vec::new()));
+    assert!(has_carrier.load(Ordering::Relaxed), "precondition: the first update is carried");
+    assert!(simulation.list_deliveries(1).len() > 1, "precondition: the carrier is delivered");
+    simulation.set_packet_filter(None);
+    simulation.run_until_ms(20_000);
     assert_eq!(assert_promises_without_limits(simulation), 0);
 }
 
