@@ -34,6 +34,18 @@ All 18 cases of the two tests pass now. One that was left out still fails: 60 kB
 The test with a slow holder also showed an older fault. The id of a wholly pruned chain was decided only by its last message, so the node cast no vote for that sender until the holder had served it.
 The members' floors name that id, and now decide it.
 
+## A denial expires
+
+Fault schedule 900533 recorded a gap over an update that a reachable member had held for almost 4 s. That member resumed from a pause and answered the queued search first, truthfully, with "I lack it".
+It then delivered the update from its own receive buffer. Its denial stood for the rest of the search, which another chain kept open.
+
+| Option | Why or why not |
+|---|---|
+| A last round of requests before each gap | A hostile member could use its 5 s twice, and an offline one would cost a second timeout. |
+| Every pass goes to every member | Timeouts count passes. By calculation, a pass over 3,000 members takes 1 s at 10 Mbit/s, which would double the wait for an offline member. |
+| The holder announces what it gets | It would have to store every member's searches. |
+| **Ask again every second, with what the passes leave of the rate limit** | No gap waits longer, and a range that a holder is serving costs nothing. |
+
 ## Working space
 
 The engine's shares followed `max_size_mib`, so a small limit made a catch-up slow (M19). They now follow the [working space](working-space.md). In the simulated case of M19, a wiped node with 8 MiB took 6.7 s for about 38 MB,

@@ -1,7 +1,7 @@
 //! The search for pruned history waits for every reachable member that serves it, and for nothing else.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
@@ -186,6 +186,35 @@ fn search_soon_after_another_waits_for_a_paused_holder() {
     run.apply_operations(&[Resume], &[HOLDER]);
     run.run_for(TOTALITY_MS);
     assert_eq!(run.list_publications(RETURNING), [held]);
+}
+
+/// [`HOLDER`] catches up from `SOURCE`, whose responses never reach [`RETURNING`].
+#[test]
+fn member_that_gets_the_history_after_its_denial_is_asked_again() {
+    const SOURCE: usize = 5;
+    check_cases([0, 1000, 2000], |delay_ms| {
+        let mut run = create_script(20, &[SOURCE, HOLDER]).start_run();
+        run.apply_operations(&[Kill], &[RETURNING, HOLDER]);
+        run.run_until(RESTART_MS);
+        run.apply_operations(&[Restart], &[RETURNING, HOLDER]);
+        let has_denied = Arc::new(AtomicBool::new(false));
+        let denial_flag = has_denied.clone();
+        run.drop_packets(&[RETURNING, HOLDER], move |packet| {
+            let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
+            let is_denial = matches!(control, Some(wire::Packet::Holdings(holdings)) if holdings.ranges.is_empty());
+            let is_to_returning = (packet.sender.index(), packet.receiver.index()) == (HOLDER, RETURNING);
+            denial_flag.fetch_or(is_denial && is_to_returning, Ordering::Relaxed);
+            packet.class == Class::Pull
+        });
+        run.wait_until(TOTALITY_MS, 10, |_| has_denied.load(Ordering::Relaxed));
+        run.run_for(delay_ms);
+        run.drop_packets(&[RETURNING], |packet| {
+            packet.class == Class::Pull && (packet.sender.index(), packet.receiver.index()) == (SOURCE, RETURNING)
+        });
+        run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
+        assert_eq!(run.list_publications(HOLDER).len(), 20, "precondition: the holder has caught up");
+        assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING)), (Vec::new(), Vec::from_iter(0..20)));
+    });
 }
 
 #[test]

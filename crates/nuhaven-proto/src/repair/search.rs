@@ -66,6 +66,14 @@ impl Search {
         self.holdings.iter().filter(move |(_, runs)| runs.iter().any(overlaps)).map(|(&member, _)| member)
     }
 
+    /// Returns whether each run that this node lacks lies in a run of a member that satisfies `is_holder`.
+    fn is_claimed_by(&self, is_holder: impl Fn(MemberId) -> bool) -> bool {
+        self.missing.iter().chain(&self.deferred).all(|lacked| {
+            let mut held = self.holdings.iter().filter(|(member, _)| is_holder(**member)).flat_map(|(_, runs)| runs);
+            held.any(|run| run.start <= lacked.start && lacked.end <= run.end)
+        })
+    }
+
     fn set_history(&mut self, now: Duration, first: Slot, history: &PrunedHistory) {
         let missing = Vec::from_iter(intersect_runs(&history.missing, first.index()..self.end));
         if missing.iter().any(|run| self.iter_missing(run).next().as_ref() != Some(run)) {
@@ -102,6 +110,10 @@ fn list_request_ranges(searches: &[(Slot, &Search)], member: MemberId) -> Vec<Sl
     ranges
 }
 
+fn get_request_size(ranges: &[SlotRange]) -> f64 {
+    (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64
+}
+
 /// One request for several searches, which goes to every member.
 #[derive(Default)]
 struct Request {
@@ -113,6 +125,17 @@ struct Request {
     due_at: Duration,
     /// The completed passes, which are at least [`RETRY_INTERVAL`] apart.
     pass_count: u32,
+    /// Like `member_index` and `due_at`, for [`Searches::refresh_answers`].
+    refresh_index: usize,
+    refresh_due_at: Duration,
+}
+
+impl Request {
+    /// A holder that does not serve may have pruned the messages since its answer.
+    fn needs_retry(&self, searches: &[(Slot, &Search)], member: MemberId, peer: &Peer) -> bool {
+        !self.answered.contains(member.index())
+            || (!peer.is_serving() && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
+    }
 }
 
 #[derive(Default)]
@@ -135,6 +158,10 @@ struct Peer {
 impl Peer {
     fn has_served(&self) -> bool {
         self.served_at.is_some()
+    }
+
+    fn is_serving(&self) -> bool {
+        self.has_served() && self.unserved_time.is_zero() && !self.has_refused
     }
 
     /// A member that has served may be unable to read single records, so it gets the deadline for further slots too.
@@ -227,6 +254,7 @@ impl Searches {
             self.requests.insert(self.last_nonce, Request { first_slots, ..Request::default() });
             for &SlotRange { first, end } in ranges {
                 let (nonce, progressed_at) = (self.last_nonce, self.clock);
+                tracing::trace!(?first, end, nonce, "starting a search");
                 self.searches.insert(first, Search { end, nonce, progressed_at, ..Search::default() });
             }
         }
@@ -263,9 +291,7 @@ impl Searches {
         (start < floor && !is_fetching).then(|| SlotRange { first: head.with_index(start), end: floor })
     }
 
-    /// Returns the due requests. They are repeated to members that have not answered, and to holders that do not serve,
-    /// which may have pruned the messages since their answer.
-    /// `get_heard_time` returns the time of a member's last packet.
+    /// Returns the due requests. `get_heard_time` returns the time of a member's last packet.
     pub fn poll_requests(
         &mut self,
         now: Duration,
@@ -280,12 +306,9 @@ impl Searches {
             let searches: Vec<_> = request.first_slots.iter().map(|&first| (first, &self.searches[&first])).collect();
             while let Some(&member) = self.members.get(request.member_index) {
                 let peer = &mut self.peers[member];
-                let is_serving = peer.has_served() && peer.unserved_time.is_zero() && !peer.has_refused;
-                if !request.answered.contains(member.index())
-                    || (!is_serving && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
-                {
+                if request.needs_retry(&searches, member, peer) {
                     let ranges = list_request_ranges(&searches, member);
-                    if !self.bucket.try_take(now, rate, (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64) {
+                    if !self.bucket.try_take(now, rate, get_request_size(&ranges)) {
                         return packets;
                     }
                     peer.is_heard = get_heard_time(member).is_some_and(|heard_at| now < heard_at + 2 * GAP_DEADLINE);
@@ -296,17 +319,46 @@ impl Searches {
                 }
                 request.member_index += 1;
             }
+            if request.pass_count == 0 {
+                request.refresh_due_at = now + TRIAL_INTERVAL;
+            }
             request.pass_count += 1;
             // After the deadline, the repetitions only keep track of the members.
             let is_overdue = RETRY_INTERVAL * request.pass_count > GAP_DEADLINE;
             (request.member_index, request.due_at) =
                 (0, now + if is_overdue { REACHABILITY_TIMEOUT } else { RETRY_INTERVAL });
         }
+        self.refresh_answers(now, rate, &mut packets);
         packets
+    }
+
+    /// A member that is catching up too may get a slot after its answer. So the members that claim nothing, or only what
+    /// they serve, are asked again while a slot lacks a serving holder. No gap waits for these answers, since a member
+    /// could then use its timeout twice.
+    fn refresh_answers(&mut self, now: Duration, rate: Rate, packets: &mut Vec<(MemberId, SlotRanges)>) {
+        let mut due: Vec<_> = self.requests.iter_mut().filter(|(_, request)| request.refresh_due_at <= now).collect();
+        due.sort_by_key(|(_, request)| request.refresh_due_at);
+        for (&nonce, request) in due {
+            let searches: Vec<_> = request.first_slots.iter().map(|&first| (first, &self.searches[&first])).collect();
+            if !searches.iter().all(|(_, search)| search.is_claimed_by(|member| self.peers[member].is_serving())) {
+                while let Some(&member) = self.members.get(request.refresh_index) {
+                    if !request.needs_retry(&searches, member, &self.peers[member]) {
+                        let ranges = list_request_ranges(&searches, member);
+                        if !self.bucket.try_take(now, rate, get_request_size(&ranges)) {
+                            return;
+                        }
+                        packets.push((member, SlotRanges { nonce, ranges }));
+                    }
+                    request.refresh_index += 1;
+                }
+            }
+            (request.refresh_index, request.refresh_due_at) = (0, now + TRIAL_INTERVAL);
+        }
     }
 
     pub fn handle_holdings(&mut self, member: MemberId, SlotRanges { nonce, ranges }: &SlotRanges) {
         let Some(request) = self.requests.get_mut(nonce) else { return };
+        tracing::trace!(?member, nonce, ?ranges, "received holdings");
         request.answered.grow_and_insert(member.index());
         self.peers[member].unanswered_count = 0;
         for first in &request.first_slots {
@@ -329,6 +381,7 @@ impl Searches {
     pub fn record_arrival(&mut self, member: MemberId, slot: Slot) {
         let deadline = self.get_deadline();
         let Some(search) = find_search(&mut self.searches, slot) else { return };
+        tracing::trace!(?member, ?slot, "received pruned history");
         let peer = &mut self.peers[member];
         (peer.served_at, peer.unanswered_count, peer.deferred_unserved_time) = (Some(self.clock), 0, Duration::ZERO);
         if intersect_runs(&search.deferred, slot.index()..slot.end()).next().is_none() {
@@ -400,6 +453,7 @@ impl Searches {
                 peer.deferred_unserved_time += elapsed;
             }
             (peer.unserved_time, peer.has_refused) = (peer.unserved_time + elapsed, false);
+            tracing::trace!(?member, is_responding, unserved_time = ?peer.unserved_time, "trying a holder");
             deferred.retain(|_| peer.unserved_time >= deadline);
             for searches in [missing, deferred].iter().filter(|searches| !searches.is_empty() && !is_responding) {
                 let (first, runs, indexes) = searches[turn % searches.len()];

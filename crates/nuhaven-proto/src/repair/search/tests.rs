@@ -45,6 +45,22 @@ fn last_of_3000_members_is_asked_for_each_of_3000_chains() {
 }
 
 #[test]
+fn denial_is_refreshed_only_while_no_serving_holder_claims_the_range() {
+    for is_served in [false, true] {
+        let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
+        let (head, [first_holder, late_holder]) = (histories[0].range.first, [1, 2].map(MemberId));
+        for now in (0..=20).map(|step| STEP * step) {
+            let is_holder = |member| member == first_holder || now >= TRIAL_INTERVAL + STEP;
+            run_step(&mut searches, now, &histories, 3, |member| is_holder(member).then_some(0));
+            if is_served {
+                searches.record_arrival(first_holder, head);
+            }
+        }
+        assert_eq!(searches.searches[&head].holdings.contains_key(&late_holder), !is_served);
+    }
+}
+
+#[test]
 fn time_without_updates_counts_toward_no_timeout() {
     let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
     let head = histories[0].range.first;
