@@ -103,7 +103,9 @@ impl MemoryFileSystem {
         for change in disk.unsynced_changes.iter().filter(|_| rng.random()) {
             change.apply_to(&mut disk.names);
         }
-        disk.sync_names();
+        disk.unsynced_changes.clear();
+        disk.durable_names = disk.names.clone();
+        disk.inodes = disk.names.values().filter_map(|number| disk.inodes.remove_entry(number)).collect();
         disk.inodes.values_mut().for_each(|inode| inode.lose_power(&mut rng, self.get_sector_size()));
     }
 
@@ -326,9 +328,13 @@ impl Disk {
     }
 
     fn sync_names(&mut self) {
-        self.unsynced_changes.clear();
-        self.durable_names = self.names.clone();
-        self.inodes = self.names.values().filter_map(|number| self.inodes.remove_entry(number)).collect();
+        for change in self.unsynced_changes.drain(..) {
+            for number in change.apply_to(&mut self.durable_names).into_iter().flatten() {
+                if !self.names.values().any(|&linked_number| linked_number == number) {
+                    self.inodes.remove(&number);
+                }
+            }
+        }
     }
 }
 
@@ -340,11 +346,12 @@ struct NameChange {
 }
 
 impl NameChange {
-    fn apply_to(&self, names: &mut BTreeMap<FileId, u64>) {
-        if let Some(file) = self.removed {
-            names.remove(&file);
-        }
-        names.extend(self.added);
+    /// Returns the inode numbers that `removed` and the name in `added` had.
+    fn apply_to(&self, names: &mut BTreeMap<FileId, u64>) -> [Option<u64>; 2] {
+        [
+            self.removed.and_then(|file| names.remove(&file)),
+            self.added.and_then(|(file, number)| names.insert(file, number)),
+        ]
     }
 }
 
