@@ -72,6 +72,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [simulation](simulation.md) | Deterministic simulation |
 | [simulator-cpu-cost](simulator-cpu-cost.md) | The real transport and CPU time in the simulator |
 | [simulator-memory](simulator-memory.md) | Fitting 3,000 nodes on one machine |
+| [slow-schedules](slow-schedules.md) | Fault schedules that take minutes |
 | [rebuilt-engine-faults](rebuilt-engine-faults.md) | What the fault schedules found |
 | [attacks](attacks.md) | Attacks that have an effect |
 | [overload-measurements](overload-measurements.md) | Benchmarks that show overload |

@@ -79,17 +79,12 @@ fn run_schedules(first_seed: u64, count: u32, read_micros: u32, is_json: bool) -
         let mut schedule = Schedule::from_seed(seed);
         schedule.options.read_micros = read_micros;
         let features = schedule.features.clone();
-        // The thread's name puts the seed into a panic message. The oracle needs a pool whose threads are not all blocked.
-        let pool =
-            rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(move |_| format!("seed {seed}")).build()?;
-        let result = std::thread::spawn(move || pool.install(|| schedule.run()))
-            .join()
-            .unwrap_or_else(|_| Err(anyhow::anyhow!("the simulation panicked")));
+        let result = schedule.run();
         progress_bar.suspend(|| print_failure(seed, &features, &result));
         progress_bar.inc(1);
-        Ok((seed, features, result))
+        (seed, features, result)
     };
-    let results = (0..count).into_par_iter().with_max_len(1).map(run_schedule).collect::<anyhow::Result<Vec<_>>>()?;
+    let results = (0..count).into_par_iter().with_max_len(1).map(run_schedule).collect::<Vec<_>>();
     progress_bar.finish_and_clear();
 
     let (mut totals, mut stdout) = (ScheduleTotals::default(), std::io::stdout());

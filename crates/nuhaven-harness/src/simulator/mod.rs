@@ -78,6 +78,8 @@ pub struct Simulation {
     /// The actions so far, for the oracle.
     schedule: nuhaven_oracle::Schedule,
     nodes: Vec<Node>,
+    /// Whether the nodes of a step run on the current thread pool.
+    is_parallel: bool,
     subscribers: Vec<subscriber::Subscriber>,
     time: Nanos,
     /// Future actions in time order.
@@ -125,6 +127,7 @@ impl Simulation {
                 .map(|index| subscriber::Subscriber::new(&environment, index))
                 .collect(),
             environment,
+            is_parallel: nodes.len() >= MIN_PARALLEL_NODE_COUNT,
             nodes,
             time: 0,
             actions: faults.into_iter().map(|fault| (fault.at, Action::Trace(fault.operation, fault.nodes))).collect(),
@@ -258,15 +261,16 @@ impl Simulation {
             let (start, limit) = (self.time, end.min(sample_at));
             let step_end = limit.min(start + self.environment.network.min_delay());
             let run_node = |node: &mut Node| node.run_step(start, step_end, &self.environment);
-            let next_event = match self.nodes.len() < MIN_PARALLEL_NODE_COUNT {
-                true => self.nodes.iter_mut().map(run_node).min(),
-                false => self.nodes.par_iter_mut().with_max_len(4).map(run_node).min(),
+            let next_event = match self.is_parallel {
+                true => self.nodes.par_iter_mut().with_max_len(4).map(run_node).min(),
+                false => self.nodes.iter_mut().map(run_node).min(),
             };
             self.time = next_event.unwrap_or(Nanos::MAX).min(limit);
             self.poll_subscribers();
             if self.time == sample_at {
                 self.record_totals();
                 self.record_retention();
+                self.environment.verification_results.limit_size();
                 self.environment.packet_pool.release_unused();
                 self.vary_slow_nodes();
             }

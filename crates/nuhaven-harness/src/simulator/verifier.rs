@@ -15,6 +15,9 @@ use super::cost::{Work, WorkMeter};
 /// Signing key, id and signature: all inputs of a signature check.
 type SignatureInput = ([u8; 32], MessageId, [u8; 64]);
 
+/// The cache size changes no result. This one holds about a minute of the simulator's usual peak load.
+const MAX_SIGNATURE_COUNT: usize = 100_000;
+
 thread_local! {
     /// Creating a verifier runs its self-test, which costs more than a signature check.
     static VERIFIER: RefCell<BatchVerifier> = RefCell::new(BatchVerifier::new([0; 32]));
@@ -27,6 +30,16 @@ pub struct VerificationResults {
     messages: DashMap<MessageId, Bytes, FxBuildHasher>,
 }
 
+impl VerificationResults {
+    /// Forgets all results once they exceed [`MAX_SIGNATURE_COUNT`]. Nodes drop most messages of a flood.
+    pub fn limit_size(&self) {
+        if self.signatures.len() > MAX_SIGNATURE_COUNT {
+            self.signatures.clear();
+            self.messages.clear();
+        }
+    }
+}
+
 /// Runs the product's verifier once per distinct input of all nodes, and charges its node for every input.
 pub struct MeteredVerifier {
     pub results: Arc<VerificationResults>,
@@ -36,16 +49,15 @@ pub struct MeteredVerifier {
 impl Verifier for MeteredVerifier {
     fn verify_signatures(&mut self, batch: &[([u8; 32], &Header)]) -> Vec<bool> {
         self.meter.record_work(Work::Signatures, batch.len() as u64);
-        let verify_signature = |item @ (key, header): &([u8; 32], &Header)| {
-            let input = (*key, header.id(), header.signature());
-            let cached = self.results.signatures.get(&input).map(|is_valid| *is_valid);
-            cached.unwrap_or_else(|| {
-                let is_valid = VERIFIER.with_borrow_mut(|verifier| verifier.verify_signatures(&[*item])[0]);
-                self.results.signatures.insert(input, is_valid);
-                is_valid
-            })
-        };
-        batch.iter().map(verify_signature).collect()
+        let to_input = |(key, header): &([u8; 32], &Header)| (*key, header.id(), header.signature());
+        let signatures = &self.results.signatures;
+        let cached = Vec::from_iter(batch.iter().map(|item| signatures.get(&to_input(item)).map(|is_valid| *is_valid)));
+        let uncached = batch.iter().zip(&cached).filter(|(_, is_valid)| is_valid.is_none());
+        let uncached = Vec::from_iter(uncached.map(|(item, _)| *item));
+        let results = VERIFIER.with_borrow_mut(|verifier| verifier.verify_signatures(&uncached));
+        uncached.iter().zip(&results).for_each(|(item, &is_valid)| _ = signatures.insert(to_input(item), is_valid));
+        let mut results = results.into_iter();
+        cached.into_iter().filter_map(|is_valid| is_valid.or_else(|| results.next())).collect()
     }
 
     fn verify_payload(&mut self, message: &Message) -> bool {

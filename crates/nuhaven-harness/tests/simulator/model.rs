@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
 
-const QUICK_SCHEDULE_COUNT: u64 = 106;
+const QUICK_SCHEDULE_COUNT: u32 = 106;
 
 fn simulate_arguments(arguments: &str, options: Options) -> Report {
     let arguments = ScenarioArguments::parse_from([""].into_iter().chain(arguments.split(' ')));
@@ -55,10 +55,29 @@ fn schedule_repeats_from_its_seed() {
 
 #[test]
 fn random_schedules_keep_every_promise() {
-    (0..QUICK_SCHEDULE_COUNT).into_par_iter().for_each(|seed| {
-        let report = Schedule::from_seed(seed).run().unwrap();
-        assert!(report.violations.is_empty(), "simulate --schedules 1 --seed {seed}: {:#?}", report.violations);
+    let find_failure = |seed| {
+        let failure = match Schedule::from_seed(seed).run() {
+            Ok(report) if report.violations.is_empty() => return None,
+            Ok(report) => format!("{:#?}", report.violations),
+            Err(error) => format!("{error:#}"),
+        };
+        Some(format!("simulate --schedules 1 --seed {seed}: {failure}"))
+    };
+    // The threads of the global pool print panics into the captured output of the test that has used it first.
+    let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
+    let failures: Vec<_> = pool.install(|| {
+        let seeds = (0..QUICK_SCHEDULE_COUNT).into_par_iter().with_max_len(1);
+        seeds.filter_map(|seed| find_failure(seed.into())).collect()
     });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn panic_in_a_schedule_becomes_an_error_with_its_seed_and_message() {
+    let mut schedule = Schedule::from_seed(3);
+    schedule.actions = vec![(std::time::Duration::ZERO, Action::FreeDisk { node: 1000 })];
+    let message = schedule.run().expect_err("node 1000 does not exist").to_string();
+    assert!(message.starts_with("the simulation of seed 3 panicked: index out of bounds"), "{message}");
 }
 
 #[test]

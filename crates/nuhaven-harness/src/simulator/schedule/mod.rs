@@ -12,11 +12,14 @@ use rand_chacha::ChaCha8Rng;
 use super::{Action, Options, Simulation};
 use crate::checker::{Promise, TOTALITY_LIMIT};
 use crate::report::Report;
-use crate::scenario::{Scenario, create_rng};
+use crate::scenario::{Network, Scenario, create_rng};
 
 /// The share of the seeds that give a series of roster changes. The others give overlapping faults.
 const ROSTER_SERIES_SHARE: f64 = 0.35;
 const SUBSCRIBER_COUNT: usize = 2;
+/// It is lower than for other simulations, because a schedule has its own thread pool.
+const MIN_PARALLEL_NODE_COUNT: usize = 25;
+const NODES_PER_THREAD: usize = 4;
 
 /// Everything that one seed determines.
 pub struct Schedule {
@@ -44,9 +47,35 @@ impl Schedule {
         schedule
     }
 
+    /// Runs on a thread that is named after the seed. A panic becomes an error with its message.
     pub fn run(self) -> anyhow::Result<Report> {
+        let seed = self.scenario.arguments.seed;
+        // The oracle needs a pool whose threads are not all blocked.
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(self.choose_thread_count())
+            .thread_name(move |_| format!("seed {seed}"))
+            .build()?;
+        std::thread::spawn(move || pool.install(|| self.simulate())).join().unwrap_or_else(|payload| {
+            let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+            anyhow::bail!("the simulation of seed {seed} panicked: {}", message.unwrap_or("no message"))
+        })
+    }
+
+    /// The longest schedules determine the duration of a series. A step on a LAN is too short to share among threads.
+    fn choose_thread_count(&self) -> usize {
+        let is_wan = self.scenario.arguments.network == Network::Wan;
+        let max_thread_count = if is_wan { self.scenario.node_count() / NODES_PER_THREAD } else { 1 };
+        if self.scenario.node_count() < MIN_PARALLEL_NODE_COUNT {
+            1
+        } else {
+            max_thread_count.min(rayon::current_num_threads())
+        }
+    }
+
+    fn simulate(self) -> anyhow::Result<Report> {
         tracing::info!(arguments = ?self.scenario.arguments, options = ?self.options);
         let mut simulation = Simulation::new(self.scenario, self.options)?;
+        simulation.is_parallel = rayon::current_num_threads() > 1;
         for (at, action) in &self.actions {
             simulation.run_until(*at);
             simulation.apply_action(action);
