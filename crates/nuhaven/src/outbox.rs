@@ -87,7 +87,8 @@ pub fn describe_state(receipt: &Receipt) -> String {
         MessageState::Failed => "failed",
     };
     let qualifier = if receipt.provisional { " (provisional while the node recovers)" } else { "" };
-    let cause = receipt.error.as_ref().map(|error| format!(": {}", error.detail)).unwrap_or_default();
+    let cause =
+        receipt.error.as_ref().map(|error| format!(" with {}: {}", error.code, error.detail)).unwrap_or_default();
     format!("{name}{qualifier}{cause}")
 }
 
