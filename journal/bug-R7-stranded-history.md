@@ -26,3 +26,16 @@ the copy under a new id, or a failed reply with `failed_updates` and no blocked 
 
 **Cost.** Growth from 1 to 3,000 members takes 16 versions. After a roster change or a start, each sender whose last message has an older version queries its sample for it.
 A stranded dependency delays its sender by 10 to 15 s, and the other members get the update under a new id.
+
+## With carriers
+
+A sender's own stranded update now spreads under its id. That of a revoked sender with one surviving holder still does not, and we looked for a safe rule once more.
+
+| Option | Why not |
+|---|---|
+| One report and the sender's signature decide a slot | One Byzantine member with a revoked key could then publish under that key. Nodes that were offline get the same packets in both cases, which `single_survivor_cannot_vouch_for_a_revoked_key` plays. |
+| The holder carries the other member's original | The same forgery, in the holder's slot. |
+| Signed votes as a certificate | Four of the five voters are revoked, so whoever has their keys can sign it later. Every vote would also cost a signature. |
+| The revoking roster names the member's last update | Safe, because the authorities vouch for it. Not built: they edit the roster offline and would have to take the holder's word. The holder can instead publish the content under its own key. |
+
+On real processes, the holder reports `outbox_stalled`, its reply fails after 60 s, and its next update follows (`reply_to_an_update_with_one_surviving_holder_fails_and_blocks_no_later_update`).

@@ -26,6 +26,22 @@ I read the diff of those 170, and judged deleted tests by their names and their 
 | 16 other pinned seeds remained | Meaningless, since seeds give other schedules | 16 more consecutive seeds instead |
 | The precondition of `save_at_sender_only` tries 8 seeds | As strict: no assertion selects the seed | |
 
+## Reproductions that the design has changed
+
+Of 109 reproductions on real processes, 95 passed at eb39fb9. Five of the others are known issues or a stated limit (F1, F9, F13, F14 and S7). These nine cannot pass unchanged, and tests on real processes replace them.
+
+| Reproduction | Why it cannot pass | Replacement |
+|---|---|---|
+| S2, two cases | They require 201 and no new record for a retry without `first_attempt`, whose key no reachable member retains. The node cannot tell that from a new update | `end_to_end/key_horizon.rs` |
+| R7, a single survivor | [No safe rule](bug-R7-stranded-history.md#with-carriers) spreads the update | `reply_to_an_update_with_one_surviving_holder_*`, `single_survivor_cannot_vouch_*` |
+| N7, pending updates and the size limit | The limit bounds history. 19.2 MiB of them took 118 MiB at a limit of 64, within the working space | `pending_updates_use_the_working_space_*` |
+| R5, a thief exhausts the new key | It edits a record type that is no longer written | `new_key_publishes_after_a_thief_has_used_the_highest_term` |
+| U4, a crash while the queue is signed | It counts files in `outbox/` | `updates_that_are_delivered_and_pruned_after_their_sender_is_killed_arrive_once` |
+| U6, a crash while updates are signed again | Nothing is signed again. The updates of an overtaken backup fail | `pending_updates_of_an_overtaken_backup_fail_*` |
+| N7, two cases of `storage verify` | They damage a file in `outbox/`. The other four steps of the second pass | `lost_sector_of_an_update_in_the_last_sync_*` |
+
+The first replacement of S2 retried the retained update first, and read one node's log. In the original order, at a recovering node, it showed that `publish` omitted the documented `outcome_unknown` for an update that had been queued.
+
 ## Promises and rules
 
 The oracle has a rule for each promise of the brief. These parts of [Promises](../docs/promises.md) have only scripted tests: "a slow node delays no other", 422 for other content if nodes prune,

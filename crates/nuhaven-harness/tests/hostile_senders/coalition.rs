@@ -17,7 +17,7 @@ use nuhaven_proto::wire::{
 
 use crate::network::Network;
 
-const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for all three votes, with pulls and queries.
 pub const SETTLE_TIME: Duration = Duration::from_secs(2);
 /// The coalition repeats its probes, pushes and votes at this interval, and a script checks its condition.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
-use nuhaven_harness::simulator::{self, Action};
+use nuhaven_harness::simulator;
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_proto::wire::{ChainReport, FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, Packet};
 
@@ -102,23 +102,26 @@ fn false_reports_count_once_toward_the_stability_of_a_link() {
     coalition.assert_promises(&HONEST);
 }
 
-#[test]
-fn new_key_publishes_after_a_thief_has_used_the_highest_term() {
+define_tests_on_both_networks!(new_key_publishes_after_a_thief_has_used_the_highest_term);
+
+fn new_key_publishes_after_a_thief_has_used_the_highest_term<N: Network>() {
     const RESTART_COUNT: usize = 9;
-    let mut coalition = Coalition::<SimulatedNetwork>::start(10, 10, &[8, 9]);
-    coalition.network.simulation.apply_action(&Action::StealKey { node: 0 });
+    let mut coalition = Coalition::<N>::start(10, 10, &[8, 9]);
     let (federation, term) = (coalition.network.roster().roster().federation, u32::MAX - 1);
     let prepare = FenceRequest { term, nonce: 0, roster_version: 1, timestamp_micros: 0, tip: None };
     let prepare = FencePacket::Request(prepare.sign(federation, &coalition.scenario.derive_key(0)));
-    (1..8).for_each(|node| coalition.send_control(0, node, Packet::Fence(Box::new(prepare.clone()))));
-    let slot = Slot { sender: MemberId(0), seq: Seq::new(1, term + 1, 0) };
+    let (sender, bytes) = (MemberId(0), Packet::Fence(Box::new(prepare)).encode());
+    let create_packet =
+        |node| simulator::Packet { sender, receiver: MemberId(node), class: Class::Control, bytes: bytes.clone() };
+    coalition.network.send_with_stolen_key(0, (1..8).map(create_packet).collect());
+    let slot = Slot { sender, seq: Seq::new(1, term + 1, 0) };
     let forged = coalition.sign_original(1, 0, "an update of the thief", |draft| draft.slot = slot);
     coalition.support_message(&forged, HONEST);
     coalition.wait_for_record(&forged, HONEST);
     coalition.withdraw_support();
-    assert!(coalition.network.simulation.get_engine(0).get_send_error().is_some());
+    coalition.wait_until("node 0 cannot sign", |coalition| coalition.network.has_send_error(0));
 
-    coalition.network.simulation.apply_action(&Action::RotateKey { node: 0 });
+    coalition.network.rotate_key(0);
     (1..10).for_each(|node| coalition.network.apply_roster(node));
     for restart_count in 1..=RESTART_COUNT {
         let outage = if restart_count == RESTART_COUNT { Wipe } else { Kill };

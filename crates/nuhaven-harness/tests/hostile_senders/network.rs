@@ -26,6 +26,12 @@ pub trait Network {
     fn apply_roster(&mut self, node: usize);
     /// Like [`Self::apply_roster`], but through `roster_file`, so that no limit of growth applies.
     fn install_roster(&mut self, node: usize);
+    /// Sends `packets` as a thief of the key of the honest `node`. They must be fence requests.
+    fn send_with_stolen_key(&mut self, node: usize, packets: Vec<Packet>);
+    /// Signs the next roster with a new key for `node`, and restarts `node` with both.
+    fn rotate_key(&mut self, node: usize);
+    /// Returns whether `node` reports that it cannot sign.
+    fn has_send_error(&mut self, node: usize) -> bool;
     /// Makes the client of `node` publish an update.
     fn publish_update(&mut self, node: usize);
     /// Returns whether `node` is ready, has no lag and has the latest roster.

@@ -16,11 +16,14 @@ use nuhaven_harness::scenario::{Operation, Scenario, format_node_name};
 use nuhaven_harness::simulator::Packet;
 use nuhaven_net::{Endpoint, UdpSocket};
 use nuhaven_node::federation::{FederationNode, FederationSpec, NodeSpec};
+use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::{Member, SignedRoster};
 use nuhaven_proto::types::{MemberId, MessageRef, Transmit};
+use nuhaven_proto::wire::{self, FencePacket};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
+use crate::coalition::{WAIT_TIMEOUT, decode_control};
 use crate::network::{Network, STEP_TIME};
 
 const ENVIRONMENT_FILE: &str = "environment.json";
@@ -58,16 +61,19 @@ impl ProcessNetwork {
     /// Gives `node` the latest roster as its own `roster_file`, and starts it.
     fn start_member(&mut self, node: usize) {
         if !self.scenario.is_honest(node) {
-            let (socket, key) = (UdpSocket::bind(self.addresses[node]).unwrap(), self.scenario.derive_key(node));
-            let roster = self.roster.roster().clone();
-            let endpoint = Endpoint::new(Box::new(socket), &key, MemberId(node as u16), roster, Default::default());
-            self.endpoints.insert(node, endpoint.unwrap());
-            return;
+            return self.open_endpoint(node);
         }
         let config = &self.files[node].config;
         fs::write(config, fs::read_to_string(config).unwrap().replace("../roster.bin", ROSTER_FILE)).unwrap();
         fs::write(config.with_file_name(ROSTER_FILE), self.roster.encode()).unwrap();
         self.spawn_node(node);
+    }
+
+    fn open_endpoint(&mut self, node: usize) {
+        let (socket, key) = (UdpSocket::bind(self.addresses[node]).unwrap(), self.scenario.derive_key(node));
+        let roster = self.roster.roster().clone();
+        let endpoint = Endpoint::new(Box::new(socket), &key, MemberId(node as u16), roster, Default::default());
+        self.endpoints.insert(node, endpoint.unwrap());
     }
 
     fn spawn_node(&mut self, node: usize) {
@@ -207,8 +213,47 @@ impl Network for ProcessNetwork {
         self.start_member(node);
     }
 
+    /// The thief has the address of `node` until every receiver has answered.
+    fn send_with_stolen_key(&mut self, node: usize, mut packets: Vec<Packet>) {
+        self.kill_node(node);
+        self.open_endpoint(node);
+        packets.iter().for_each(|packet| self.send_packet(packet.clone()));
+        let deadline = self.now() + WAIT_TIMEOUT;
+        while !packets.is_empty() {
+            assert!(self.now() < deadline, "timeout of {WAIT_TIMEOUT:?} with {} unanswered packets", packets.len());
+            for answer in self.run_step().iter().filter(|packet| packet.receiver.index() == node) {
+                if let Some(wire::Packet::Fence(fence)) = decode_control(answer)
+                    && matches!(*fence, FencePacket::Reply(_))
+                {
+                    packets.retain(|packet| packet.receiver != answer.sender);
+                }
+            }
+        }
+        self.endpoints.remove(&node);
+        self.spawn_node(node);
+    }
+
+    fn rotate_key(&mut self, node: usize) {
+        let key = NodeKey::from_seed([self.roster.roster().version as u8; 32]);
+        let seed = self.scenario.derive_authority_seed();
+        self.roster = self.roster.create_successor(seed, |draft| draft.members[node].keys = key.public_keys()).unwrap();
+        fs::write(self.files[node].config.with_file_name("node.key"), key.to_file_text()).unwrap();
+        self.install_roster(node);
+    }
+
+    fn has_send_error(&mut self, node: usize) -> bool {
+        self.runtime.block_on(self.create_client(node).get_status()).is_ok_and(|status| {
+            status.problems.iter().any(|problem| ["equivocated", "fenced", "revoked"].contains(&problem.kind.as_str()))
+        })
+    }
+
     fn publish_update(&mut self, node: usize) {
         let publication = Publication { timeout: Duration::ZERO, queue: true, ..Publication::new("Route 9 is closed") };
+        let deadline = self.now() + WAIT_TIMEOUT;
+        while let Err(error) = self.runtime.block_on(self.create_client(node).get_status()) {
+            assert!(self.now() < deadline, "timeout of {WAIT_TIMEOUT:?} while waiting for node {node}: {error}");
+            std::thread::sleep(STEP_TIME);
+        }
         self.runtime.block_on(self.create_client(node).publish(&publication)).unwrap();
     }
 

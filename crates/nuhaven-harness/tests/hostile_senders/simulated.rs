@@ -87,6 +87,19 @@ impl Network for SimulatedNetwork {
         self.apply_roster(node);
     }
 
+    fn send_with_stolen_key(&mut self, node: usize, packets: Vec<Packet>) {
+        self.simulation.apply_action(&Action::StealKey { node });
+        packets.into_iter().for_each(|packet| self.send_packet(packet));
+    }
+
+    fn rotate_key(&mut self, node: usize) {
+        self.simulation.apply_action(&Action::RotateKey { node });
+    }
+
+    fn has_send_error(&mut self, node: usize) -> bool {
+        self.simulation.get_engine(node).get_send_error().is_some()
+    }
+
     fn publish_update(&mut self, node: usize) {
         self.simulation.add_publication(node, 100, Vec::new());
     }

@@ -14,6 +14,7 @@ define_tests_on_both_networks!(
     quorums_before_and_after_a_shrink_do_not_split_a_slot,
     founders_decide_nothing_in_their_old_roster,
     revoked_key_publishes_nothing,
+    single_survivor_cannot_vouch_for_a_revoked_key,
     node_with_a_stale_roster_does_not_trust_retired_keys,
     disk_losses_do_not_add_up_to_a_second_version,
 );
@@ -122,6 +123,26 @@ fn revoked_key_publishes_nothing<N: Network>() {
     let colluder_message = coalition.sign_original(2, 1, "", |draft| draft.slot.sender = MemberId(9));
     coalition.support_message(&colluder_message, honest_nodes);
     coalition.wait_for_record(&colluder_message, honest_nodes);
+    coalition.assert_promises(&honest_nodes);
+}
+
+/// Nodes 1 and 2 are offline while four of seven members are replaced. They cannot tell node 0 from the honest only holder
+/// of a saved update, so such an update cannot spread either.
+fn single_survivor_cannot_vouch_for_a_revoked_key<N: Network>() {
+    let (mut coalition, honest_nodes) = (Coalition::<N>::start(9, 7, &[3, 0]), [1, 2, 7, 8]);
+    let forged = coalition.sign_original(1, 1, "Route 9 is closed", |_| ());
+    coalition.network.apply_operation(Kill, vec![1, 2, 4, 5, 6]);
+    coalition.change_members(2, &[3, 4, 5, 6], []);
+    coalition.network.apply_operation(Restart, vec![1, 2]);
+    // The coalition serves no roster, and the simulated transport has no invitations.
+    [1, 2].into_iter().for_each(|node| coalition.network.install_roster(node));
+    coalition.support_message(&forged, honest_nodes);
+    coalition.wait_until_up_to_date(honest_nodes);
+    coalition.assert_echoes(&forged, &honest_nodes, &[]);
+    let survivor_message = coalition.sign_original(2, 1, "", |draft| draft.slot.sender = MemberId(0));
+    coalition.support_message(&survivor_message, honest_nodes);
+    coalition.wait_for_record(&survivor_message, honest_nodes);
+    coalition.assert_no_record(&forged, honest_nodes);
     coalition.assert_promises(&honest_nodes);
 }
 

@@ -48,27 +48,52 @@ fn wipe_sender(testnet: &Testnet) -> Process {
     testnet.spawn_client(SENDER, "run")
 }
 
-/// Checks that the archive has exactly `expected_ids` from the sender, before one more update.
-fn assert_archive_has(testnet: &Testnet, expected_ids: &[String]) {
+/// Checks the sender's records before one more update. The archive has exactly `expected_ids`, and every other node all but
+/// the first `pruned_count` of them.
+fn assert_sender_records(testnet: &Testnet, expected_ids: &[String], pruned_count: usize) {
     let _archive = testnet.spawn_client(ARCHIVE, "run");
     let last_id = testnet.publish_message(SENDER, b"last");
-    wait_until("the archive has the last update", || has_message(testnet, ARCHIVE, &last_id));
     let arguments = format!("history --json --sender {}", testnet.nodes[SENDER].name);
-    let ids = testnet.spawn_client(ARCHIVE, &arguments).expect_success().read_fields("id");
-    assert_eq!(ids, [expected_ids, &[last_id]].concat());
+    for index in 0..=ARCHIVE {
+        wait_until("the node has the last update", || has_message(testnet, index, &last_id));
+        let lines = testnet.spawn_client(index, &arguments).expect_success().read_json_lines();
+        let ids = Vec::from_iter(lines.iter().filter_map(|line| line["id"].as_str()));
+        let retained_ids = &expected_ids[if index == ARCHIVE { 0 } else { pruned_count }..];
+        assert_eq!(ids, Vec::from_iter(retained_ids.iter().chain([&last_id])), "node {index}");
+    }
+}
+
+fn wait_until_sender_is_ready(testnet: &Testnet) {
+    wait_until("the sender is ready", || {
+        let mut process = testnet.spawn_client(SENDER, "status --json");
+        process.wait_for_exit().success() && process.expect_json()["state"] == "ready"
+    });
 }
 
 #[test]
 fn retry_of_a_pruned_update_does_not_follow_its_retained_successor() {
+    check_retries_in_order(true);
+}
+
+#[test]
+fn retry_of_a_pruned_update_at_a_recovering_node_does_not_follow_its_retained_successor() {
+    check_retries_in_order(false);
+}
+
+fn check_retries_in_order(awaits_readiness: bool) {
     let (testnet, first_attempt) = (start_testnet(), jiff::Timestamp::now());
     let closed_id = save_text(&testnet, "closed", first_attempt);
     prune_message(&testnet, &closed_id);
     let open_id = save_text(&testnet, "open", first_attempt);
     wait_until("all nodes have the update", || (0..=ARCHIVE).all(|index| has_message(&testnet, index, &open_id)));
     let _sender = wipe_sender(&testnet);
+    if awaits_readiness {
+        wait_until_sender_is_ready(&testnet);
+    }
+    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown");
     assert_eq!(save_text(&testnet, "open", first_attempt), open_id);
-    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown: the idempotency key is unknown");
-    assert_archive_has(&testnet, &[closed_id, open_id]);
+    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown");
+    assert_sender_records(&testnet, &[closed_id, open_id], 1);
 }
 
 #[test]
@@ -78,10 +103,7 @@ fn retry_of_an_update_that_only_a_stopped_node_retains_is_no_second_record() {
     prune_message(&testnet, &ids[1]);
     wait_until("the archive has the update", || has_message(&testnet, ARCHIVE, &ids[1]));
     let _sender = wipe_sender(&testnet);
-    wait_until("the sender is ready", || {
-        let mut process = testnet.spawn_client(SENDER, "status --json");
-        process.wait_for_exit().success() && process.expect_json()["state"] == "ready"
-    });
+    wait_until_sender_is_ready(&testnet);
     publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown: the idempotency key is unknown");
-    assert_archive_has(&testnet, &ids);
+    assert_sender_records(&testnet, &ids, 2);
 }

@@ -22,6 +22,7 @@ mod stale_roster;
 mod start_up;
 mod starting_points;
 mod storage;
+mod stranded_updates;
 mod support;
 mod testnet;
 mod verify;
