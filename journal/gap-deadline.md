@@ -29,10 +29,35 @@ downlink of 30 kB/s. No node in them knew its link's speed.
 | ... and only while its bytes keep coming | The transport paused for 4 to 5 s after losses, in transfers of 44 to 220 s. 8 of 20 cases failed even without that condition. | A twelfth of the transfer's duration is added. |
 | A holder's own messages extend its deadline | Trial pulls to twelve holders took 5.7 MB for a history of 2.4 MB, and duplicates earned nothing. | Any arrival extends it, and all trials slow down while one response is arriving. |
 
-All 18 cases of the two tests pass now. One that was left out still fails: 60 kB messages from a holder behind 10 kB/s, whose first burst left it silent for 6 s. That is a gap by the rule.
+All 18 cases of the two tests then passed. One that was left out failed: 60 kB messages from a holder behind 10 kB/s (M74, [below](#large-messages-on-a-slow-link)).
 
 The test with a slow holder also showed an older fault. The id of a wholly pruned chain was decided only by its last message, so the node cast no vote for that sender until the holder had served it.
 The members' floors name that id, and now decide it.
+
+## Large messages on a slow link
+
+We blamed M74 on losses that silenced the holder for 6 s. That was wrong: the simulator delivered a segmented send with its last datagram, so 60 kB were 6 s of silence.
+It now divides a send into groups of 100 ms. Behind that artifact were three faults of the search, and one of the transport:
+
+| Fault | Change |
+|---|---|
+| Pulls from before the search fill the holder's queue for 13 s. Its answer waits there, so it counted as unreachable while its responses arrived. | An overdue answer counts as a claim while a response is arriving. |
+| "Arriving" meant a complete packet within 2.5 s, or bytes within the pull timeout, which is about one datagram's time on that link. | Bytes count for 2.5 s too. |
+| The slowdown was sampled at each trial, so one pause charged 2 s for an interval in which bytes had arrived. | The trials have their own clock, which is slowed continuously. |
+| The holder's requests for reports wait in its queue, so its sessions time out and drop their partial packets. Each replacement starts with the full initial window. It then sends no byte of a response for 7 s and more. | None. It is F14: the transport does not find a slow link's rate. |
+
+Gaps in 20 seeds, with 35 messages and the default `uplink_mbit`:
+
+| Uplink, kB/s | 10 | 11 | 12 | 13 | 14 | 15, 20, 25, 30, 40 |
+|---|---|---|---|---|---|---|
+| Gaps | 20 | 14 | 4 | 2 | 1 | 0 |
+
+With `uplink_mbit` set to the link's speed, 10 kB/s has none. A longer deadline would not help the rest: it would have to cover a holder that answers searches and sends nothing else, which is what a liar does.
+
+## Claims in turns
+
+Each claimant had a deadline of its own, which restarted when it withdrew its claim. By reading the code, two hostile members that claim alternately could block a gap, and so a sender's later updates, forever.
+Keeping the used time would still give 600 members 50 minutes. A claim that appears after the first 5 s is now tried like any other, but awaited only while its member serves.
 
 ## A denial expires
 

@@ -99,15 +99,18 @@ impl Interface {
     /// Moves the groups that pass the downlink by `now` into the socket. Without a process they are dropped.
     pub fn fill_socket(&mut self, now: Nanos) {
         while let Some(entry) = self.arrivals.first_entry().filter(|entry| entry.key().0 <= now) {
-            let (((arrival, ..), mut group), mut end) = (entry.remove_entry(), None);
-            self.counters.downlink_drops += group.retain_datagrams(|wire_size| {
-                let Some(time) = self.downlink.admit_datagram(arrival, wire_size) else { return false };
-                end = Some(time);
-                self.counters.received_bytes += wire_size as u64;
-                self.counters.received_datagrams += 1;
-                true
-            });
-            self.downlink_queue.extend(end.map(|end| (end, group)));
+            let ((arrival, ..), group) = entry.remove_entry();
+            for mut group in group.split_by_size(self.downlink.get_max_group_size()) {
+                let mut end = None;
+                self.counters.downlink_drops += group.retain_datagrams(|wire_size| {
+                    let Some(time) = self.downlink.admit_datagram(arrival, wire_size) else { return false };
+                    end = Some(time);
+                    self.counters.received_bytes += wire_size as u64;
+                    self.counters.received_datagrams += 1;
+                    true
+                });
+                self.downlink_queue.extend(end.map(|end| (end, group)));
+            }
         }
         while let Some((time, group)) = self.downlink_queue.pop_front_if(|(time, _)| *time <= now) {
             if Arc::strong_count(&self.buffers) > 1 {
@@ -126,7 +129,8 @@ impl Interface {
     pub fn drain_socket(&mut self, now: Nanos, network: &Network) -> u64 {
         let outgoing = &mut self.buffers.lock().outgoing;
         let group_count = outgoing.len() as u64;
-        for mut group in outgoing.drain(..) {
+        let max_group_size = self.uplink.get_max_group_size();
+        for mut group in outgoing.drain(..).flat_map(|group| group.split_by_size(max_group_size)) {
             let (receiver, mut departure) = (std::mem::replace(&mut group.peer, self.member), now);
             self.counters.uplink_drops += group.retain_datagrams(|wire_size| {
                 self.counters.sent_bytes += wire_size as u64;

@@ -6,6 +6,10 @@ use super::time::{MILLISECOND, Nanos, SECOND};
 const QUEUE_TIME: Nanos = 100 * MILLISECOND;
 const MIN_QUEUE_BYTES: u64 = 128 << 10;
 
+/// A group of datagrams arrives with its last one, so a slow link divides it. Otherwise 64 KiB would be 6.5 s of silence
+/// at 10 kB/s, where a real link delivers a datagram every 150 ms.
+const MAX_GROUP_TIME: Nanos = 100 * MILLISECOND;
+
 pub struct Link {
     bytes_per_second: Option<u64>,
     /// The time at which the last admitted datagram is transmitted.
@@ -16,6 +20,10 @@ impl Link {
     /// `None` is an uncapped link.
     pub fn new(bytes_per_second: Option<u64>) -> Self {
         Self { bytes_per_second, busy_until: 0 }
+    }
+
+    pub fn get_max_group_size(&self) -> usize {
+        self.bytes_per_second.map_or(usize::MAX, |rate| (rate / (SECOND / MAX_GROUP_TIME)) as usize)
     }
 
     /// Returns the time at which a datagram that arrives at `now` is transmitted, or `None` if the queue is full.

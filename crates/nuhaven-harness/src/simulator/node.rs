@@ -154,8 +154,9 @@ impl Node {
             false => RosterHistory::new(self.configured_roster.clone(), &recovered.rosters)?,
         };
         let roster = rosters.current().roster().clone();
-        let link_speeds = scenario.get_link_speeds(self.member.index());
-        let pacing_rate = link_speeds.map(|(_, uplink_speed)| uplink_speed * PACING_PERCENT / 100);
+        let uplink_speed = (options.configured_uplink_by_node.get(&self.member.index()).copied())
+            .or(scenario.get_link_speeds(self.member.index()).map(|(_, uplink_speed)| uplink_speed));
+        let pacing_rate = uplink_speed.map(|uplink_speed| uplink_speed * PACING_PERCENT / 100);
         let transport_config =
             nuhaven_net::Config { mtu: options.mtu.into(), uplink_bytes_per_second: pacing_rate, ..Default::default() };
         let socket = Box::new(self.interface.bind_socket());

@@ -69,6 +69,9 @@ pub struct Options {
     /// Overrides the scenario's `retention_bytes` at these nodes.
     #[arg(skip)]
     pub retention_bytes_by_node: BTreeMap<usize, u64>,
+    /// The uplink speed, in bytes per second, that the configuration of these nodes states instead of the scenario's.
+    #[arg(skip)]
+    pub configured_uplink_by_node: BTreeMap<usize, u64>,
     /// Replaces the working space of every node, so that a short backlog fills it.
     #[arg(skip)]
     pub working_space_bytes: Option<u64>,

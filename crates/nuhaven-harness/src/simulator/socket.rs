@@ -49,6 +49,17 @@ impl DatagramGroup {
         drop_count
     }
 
+    /// Divides the group into groups of at most `max_size` bytes, or of single datagrams if those are larger.
+    pub fn split_by_size(self, max_size: usize) -> impl Iterator<Item = Self> {
+        let Self { peer, mut bytes, segment_size } = self;
+        std::iter::from_fn(move || {
+            let size = if bytes.len() <= max_size { max_size } else { (max_size / segment_size).max(1) * segment_size };
+            let rest = bytes.split_off(size.min(bytes.len()));
+            let bytes = std::mem::replace(&mut bytes, rest);
+            (!bytes.is_empty()).then_some(Self { peer, bytes, segment_size })
+        })
+    }
+
     fn as_datagrams(&self) -> Datagrams<'_> {
         Datagrams { segment_size: self.segment_size, ..Datagrams::from_single(to_address(self.peer), &self.bytes) }
     }

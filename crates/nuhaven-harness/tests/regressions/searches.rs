@@ -94,21 +94,38 @@ fn history_that_a_slow_holder_serves_is_not_a_gap() {
     );
 }
 
-/// The first responses fill the holder's queue, and the losses leave it silent for longer than the deadline.
-#[test]
-#[should_panic(expected = "known issue M74")]
-fn known_issue_m74_large_messages_of_a_holder_on_a_slow_link_become_a_gap() {
-    for seed in 1..=20 {
+/// Asserts that [`RETURNING`] gets 35 messages of 60 kB from a holder with `uplink` bytes per second. Unless that speed
+/// `is_configured`, responses to pulls from before the search fill the link's queue, and the answers wait behind them.
+fn check_large_messages_of_slow_holder(uplink: u64, is_configured: bool) {
+    check_cases(1..=20, |seed| {
         let mut script = create_script(35, &[HOLDER]);
         script.set_payload_size(60_000);
         script.arguments.seed = seed;
+        script.options.configured_uplink_by_node.extend(is_configured.then_some((HOLDER, uplink)));
         let mut run = run_until_pruned(&script);
-        let throttle = Throttle::Link { downlink: 1_000_000, uplink: 10_000 };
+        let throttle = Throttle::Link { downlink: 1_000_000, uplink };
         run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
         run.apply_operations(&[Restart], &[RETURNING]);
-        run.run_for(14 * MINUTE_MS);
-        assert_eq!(run.list_gaps(RETURNING), [], "known issue M74: seed {seed}");
-    }
+        run.wait_until(14 * MINUTE_MS, 1000, |run| run.is_ready(RETURNING));
+        assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING)), (Vec::new(), Vec::from_iter(0..35)));
+    });
+}
+
+#[test]
+fn large_messages_of_a_holder_with_a_configured_uplink_of_10_kb_per_second_are_not_a_gap() {
+    check_large_messages_of_slow_holder(10_000, true);
+}
+
+#[test]
+fn large_messages_of_a_holder_with_an_unconfigured_uplink_of_15_kb_per_second_are_not_a_gap() {
+    check_large_messages_of_slow_holder(15_000, false);
+}
+
+/// Its own queue makes the holder's sessions time out, so that it sends no byte of a response for longer than the deadline.
+#[test]
+#[should_panic(expected = "failed_cases")]
+fn known_issue_f14_holder_with_an_unconfigured_uplink_of_10_kb_per_second_stops_serving() {
+    check_large_messages_of_slow_holder(10_000, false);
 }
 
 #[test]

@@ -408,9 +408,9 @@ impl Engine {
         self.searches.update_searches(now, &histories, list_members, |slot| self.broadcast.frontier().contains(slot));
         self.queue_served_slots(&histories);
         let is_responding = |member| {
-            let is_heard =
-                self.liveness.get_heard_time(member).is_some_and(|heard_at| now < heard_at + GAP_DEADLINE / 2);
-            queues.has_partial_response(member) && (is_heard || self.requester.is_receiving(now))
+            let heard_at = self.liveness.get_heard_time(member).unwrap_or_default();
+            queues.has_partial_response(member)
+                && now < heard_at.max(self.requester.get_received_time()) + GAP_DEADLINE / 2
         };
         for (holder, slot) in self.searches.poll_trial_pulls(is_responding) {
             pulls.entry(holder).or_default().extend(self.broadcast.find_target(slot));

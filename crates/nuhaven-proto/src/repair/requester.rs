@@ -188,9 +188,9 @@ impl Requester {
         self.pulls.contains_key(&slot)
     }
 
-    /// Returns whether bytes of responses have lately arrived, from any peer.
-    pub fn is_receiving(&self, now: Duration) -> bool {
-        now < self.received_at + self.timeout
+    /// Returns the time at which bytes of a response last arrived, from any peer.
+    pub fn get_received_time(&self) -> Duration {
+        self.received_at
     }
 
     pub fn has_queued_committed(&self) -> bool {
@@ -300,7 +300,7 @@ impl Requester {
         // At the end of a backlog the link has room again, so the slowest peers are not waited for.
         let is_draining = self.queued_committed.is_empty() && self.window.is_draining(self.in_flight_bytes);
         // A partial response may wait behind others. On an idle link it is abandoned, as by a peer that has crashed.
-        let is_receiving = self.is_receiving(now);
+        let is_receiving = now < self.received_at + self.timeout;
         for (&peer, source) in
             self.sources.iter_mut().filter(|(_, source)| source.requested_bytes + source.overdue_bytes > 0)
         {

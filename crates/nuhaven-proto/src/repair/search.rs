@@ -4,7 +4,7 @@
 //! served it for [`GAP_DEADLINE`]. Each served message extends the deadline, whoever serves it: the holders may share a slow link. The deadline runs only while this
 //! node asks, and can accept the responses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -52,6 +52,9 @@ struct Search {
     missing: Vec<Range<u32>>,
     deferred: Vec<Range<u32>>,
     holdings: BTreeMap<MemberId, SmallVec<[Range<u32>; 2]>>,
+    /// The members whose claim has grown after the request was overdue. They are tried, but awaited only while they serve.
+    /// Hostile members could otherwise claim in turns, each with a deadline of its own.
+    late_claimants: BTreeSet<MemberId>,
 }
 
 impl Search {
@@ -68,10 +71,10 @@ impl Search {
 
     /// Returns whether each run that this node lacks lies in a run of a member that satisfies `is_holder`.
     fn is_claimed_by(&self, is_holder: impl Fn(MemberId) -> bool) -> bool {
-        self.missing.iter().chain(&self.deferred).all(|lacked| {
-            let mut held = self.holdings.iter().filter(|(member, _)| is_holder(**member)).flat_map(|(_, runs)| runs);
-            held.any(|run| run.start <= lacked.start && lacked.end <= run.end)
-        })
+        self.missing
+            .iter()
+            .chain(&self.deferred)
+            .all(|lacked| self.holdings.iter().any(|(&member, runs)| is_holder(member) && contains_run(runs, lacked)))
     }
 
     fn set_history(&mut self, now: Duration, first: Slot, history: &PrunedHistory) {
@@ -131,6 +134,10 @@ struct Request {
 }
 
 impl Request {
+    fn is_overdue(&self) -> bool {
+        RETRY_INTERVAL * self.pass_count > GAP_DEADLINE
+    }
+
     /// A holder that does not serve may have pruned the messages since its answer.
     fn needs_retry(&self, searches: &[(Slot, &Search)], member: MemberId, peer: &Peer) -> bool {
         !self.answered.contains(member.index())
@@ -147,7 +154,7 @@ struct Peer {
     unserved_time: Duration,
     /// The same for deferred slots, which it is asked for only after that deadline.
     deferred_unserved_time: Duration,
-    /// Its last trial pull or response, while it claims a slot.
+    /// The [`Searches::trial_clock`] at its last trial pull or response, while it claims a slot.
     tried_at: Option<Duration>,
     has_refused: bool,
     served_at: Option<Duration>,
@@ -176,8 +183,8 @@ impl Peer {
         RETRY_INTERVAL * self.unanswered_count > timeout
     }
 
-    fn is_trial_due(&self, now: Duration, interval: Duration) -> bool {
-        self.has_refused || self.tried_at.is_none_or(|tried_at| now >= tried_at + interval)
+    fn is_trial_due(&self, trial_clock: Duration) -> bool {
+        self.has_refused || self.tried_at.is_none_or(|tried_at| trial_clock >= tried_at + TRIAL_INTERVAL)
     }
 }
 
@@ -197,6 +204,10 @@ pub struct Searches {
     updated_at: Duration,
     /// Omits the time in which this node has made no update, whatever kept it from doing so.
     clock: Duration,
+    /// Runs slower than `clock` by [`SLOW_TRANSFER_FACTOR`] while a response is arriving.
+    trial_clock: Duration,
+    /// The `clock` at the last call of [`Self::poll_trial_pulls`].
+    polled_at: Duration,
     /// What the arrivals since the last trial pulls add to the deadline.
     extension: Duration,
     /// The `clock` at the last arrival.
@@ -324,9 +335,8 @@ impl Searches {
             }
             request.pass_count += 1;
             // After the deadline, the repetitions only keep track of the members.
-            let is_overdue = RETRY_INTERVAL * request.pass_count > GAP_DEADLINE;
             (request.member_index, request.due_at) =
-                (0, now + if is_overdue { REACHABILITY_TIMEOUT } else { RETRY_INTERVAL });
+                (0, now + if request.is_overdue() { REACHABILITY_TIMEOUT } else { RETRY_INTERVAL });
         }
         self.refresh_answers(now, rate, &mut packets);
         packets
@@ -372,7 +382,10 @@ impl Searches {
             if let Some((last, further)) = runs.last_mut().zip(held.next_back()) {
                 last.end = last.end.max(further.end);
             }
-            search.holdings.remove(&member);
+            let earlier = search.holdings.remove(&member).unwrap_or_default();
+            if request.is_overdue() && !runs.iter().all(|run| contains_run(&earlier, run)) {
+                search.late_claimants.insert(member);
+            }
             search.holdings.extend((!runs.is_empty()).then_some((member, runs)));
         }
     }
@@ -388,7 +401,7 @@ impl Searches {
             // Only its own message revives a member that has missed the deadline.
             peer.unserved_time = peer.unserved_time.min(deadline - TRIAL_INTERVAL);
             (self.extension, self.transfer_time) = (self.extension + EXTENSION_PER_MESSAGE, self.clock);
-            (peer.tried_at, search.progressed_at) = (Some(self.clock), self.clock);
+            (peer.tried_at, search.progressed_at) = (Some(self.trial_clock), self.clock);
         }
     }
 
@@ -396,7 +409,7 @@ impl Searches {
     pub fn record_dropped_response(&mut self, member: MemberId, slot: Slot) {
         if find_search(&mut self.searches, slot).is_some() {
             let peer = &mut self.peers[member];
-            *peer = Peer { tried_at: Some(self.clock), served_at: peer.served_at, ..Peer::default() };
+            *peer = Peer { tried_at: Some(self.trial_clock), served_at: peer.served_at, ..Peer::default() };
         }
     }
 
@@ -408,10 +421,25 @@ impl Searches {
         }
     }
 
+    /// A member's answer can wait behind its responses in the queue of its link, or be dropped there. While a response is
+    /// arriving, an overdue answer therefore counts as a claim of all ranges.
+    fn assume_claims(&mut self, is_responding: &impl Fn(MemberId) -> bool) {
+        for request in self.requests.values().filter(|request| request.pass_count > 1 && !request.is_overdue()) {
+            let silent = self.members.iter().filter(|member| !request.answered.contains(member.index()));
+            for &member in silent.filter(|&&member| is_responding(member)) {
+                for first in &request.first_slots {
+                    let search = self.searches.get_mut(first).expect("a search leaves its request when it ends");
+                    search.holdings.insert(member, std::iter::once(first.index()..search.end).collect());
+                }
+            }
+        }
+    }
+
     /// Returns single pulls for the holders in searches without progress. They bypass the queue of other pulls, so that a
     /// holder's deadline runs only while it is really asked, and false claims take no room in the pull window.
     /// `is_responding` returns whether part of a member's response has arrived, and the rest may follow.
     pub fn poll_trial_pulls(&mut self, is_responding: impl Fn(MemberId) -> bool) -> Vec<(MemberId, Slot)> {
+        self.assume_claims(&is_responding);
         let (now, deadline, mut claims) = (self.clock, self.get_deadline(), BTreeMap::<_, [Vec<_>; 2]>::new());
         for (&first, search) in &self.searches {
             let has_source = search.iter_claimants(&search.missing).any(|member| self.peers[member].has_served());
@@ -435,9 +463,10 @@ impl Searches {
         // Further responses would only share the link with that one.
         let is_busy = claims.keys().any(|&member| self.peers[member].unserved_time < deadline && is_responding(member));
         let slowdown = if is_busy { SLOW_TRANSFER_FACTOR } else { 1 };
+        self.trial_clock += (now - std::mem::replace(&mut self.polled_at, now)) / slowdown;
         let mut due = Vec::from_iter(claims.into_iter().filter(|(member, [missing, deferred])| {
             let peer = &self.peers[*member];
-            peer.is_trial_due(now, TRIAL_INTERVAL * slowdown)
+            peer.is_trial_due(self.trial_clock)
                 && (!missing.is_empty() || (!deferred.is_empty() && peer.unserved_time >= deadline))
         }));
         due.sort_by_key(|(member, _)| self.peers[*member].tried_at);
@@ -446,9 +475,9 @@ impl Searches {
         let mut pulls = Vec::new();
         for (turn, (member, [missing, mut deferred])) in turns.zip(due) {
             let (peer, is_responding) = (&mut self.peers[member], is_responding(member));
-            let tried_at = peer.tried_at.replace(now);
+            let tried_at = peer.tried_at.replace(self.trial_clock);
             let elapsed =
-                tried_at.map_or(Duration::ZERO, |tried_at| ((now - tried_at) / slowdown).min(2 * TRIAL_INTERVAL));
+                tried_at.map_or(Duration::ZERO, |tried_at| (self.trial_clock - tried_at).min(2 * TRIAL_INTERVAL));
             if peer.unserved_time >= deadline && !deferred.is_empty() {
                 peer.deferred_unserved_time += elapsed;
             }
@@ -465,6 +494,10 @@ impl Searches {
             }
         }
         pulls
+    }
+
+    fn has_served_lately(&self, member: MemberId) -> bool {
+        self.peers[member].served_at.is_some_and(|served_at| self.clock < served_at + self.get_deadline())
     }
 
     fn is_source(&self, member: MemberId, search: &Search) -> bool {
@@ -495,12 +528,11 @@ impl Searches {
 
     /// Returns whether every member has answered `request`, is unreachable, or has served nothing by the deadline.
     fn is_complete(&self, request: &Request) -> bool {
-        let is_overdue = RETRY_INTERVAL * request.pass_count > GAP_DEADLINE;
         self.members.iter().all(|&member| {
             let peer = &self.peers[member];
             request.answered.contains(member.index())
                 || (peer.is_unreachable() && request.pass_count > 1)
-                || (is_overdue && peer.served_at.is_none_or(|served_at| self.clock >= served_at + self.get_deadline()))
+                || (request.is_overdue() && !self.has_served_lately(member))
         })
     }
 
@@ -519,6 +551,8 @@ impl Searches {
             if !self.is_complete(&self.requests[&search.nonce]) {
                 break;
             }
+            let claims = (search.holdings.iter())
+                .filter(|(member, _)| !search.late_claimants.contains(member) || self.has_served_lately(**member));
             // The holders of a message that this node has fetched are awaited too, if their reports can decide it.
             let is_stalled = now >= search.progressed_at + GAP_DEADLINE;
             let are_reports_overdue = is_stalled && now >= search.head_since + GAP_DEADLINE;
@@ -532,13 +566,13 @@ impl Searches {
                     holders.filter(|(member, _)| may_report(**member) && !self.peers[**member].is_unreachable());
                 !(is_at_head && are_reports_overdue) && reporters.count() >= report_threshold.into()
             };
-            let served_starts = (search.holdings.iter())
+            let served_starts = (claims.clone())
                 .filter(|(member, _)| self.peers[**member].is_awaited(now, self.get_deadline(), search))
                 .filter_map(|(_, runs)| {
                     runs.iter().find(|run| run.end > head.index() && search.iter_missing(run).next().is_some())
                 })
                 .map(|run| run.start);
-            let deferred = (search.holdings.iter())
+            let deferred = (claims.clone())
                 .filter(|(member, _)| self.peers[**member].deferred_unserved_time < self.get_deadline())
                 .flat_map(|(_, runs)| runs)
                 .filter_map(|run| intersect_runs(&search.deferred, run.start.max(end)..run.end).next());
@@ -560,6 +594,10 @@ fn intersect_runs(runs: &[Range<u32>], bounds: Range<u32>) -> impl Iterator<Item
         .iter()
         .map(move |run| run.start.max(bounds.start)..run.end.min(bounds.end))
         .take_while(|part| !part.is_empty())
+}
+
+fn contains_run(runs: &[Range<u32>], part: &Range<u32>) -> bool {
+    runs.iter().any(|run| run.start <= part.start && part.end <= run.end)
 }
 
 fn find_search(searches: &mut BTreeMap<Slot, Search>, slot: Slot) -> Option<&mut Search> {

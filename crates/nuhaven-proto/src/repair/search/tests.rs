@@ -186,6 +186,36 @@ fn false_claim_delays_the_gap_by_one_timeout_and_hides_no_holder() {
 }
 
 #[test]
+fn members_that_claim_in_turns_delay_the_gap_by_at_most_two_deadlines() {
+    let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
+    let gap_time = (0..1000).map(|step| STEP * step).find(|&now| {
+        // The turns overlap, and each is shorter than the deadline.
+        let has_turn = |member: MemberId| (now.as_secs() + 3 * u64::from(member.0)) % 6 < 4;
+        run_step(&mut searches, now, &histories, 3, |_| None);
+        for member in [1, 2].map(MemberId) {
+            let ranges = Vec::from_iter(has_turn(member).then_some(histories[0].range));
+            searches.handle_holdings(member, &SlotRanges { nonce: searches.last_nonce, ranges });
+        }
+        searches.poll_trial_pulls(|_| false);
+        searches.find_unserved_end(histories[0].range.first, 1, |_| true).is_some()
+    });
+    assert!(gap_time.is_some_and(|time| time <= 2 * GAP_DEADLINE), "gap_time {gap_time:?}");
+}
+
+#[test]
+fn member_whose_response_is_arriving_is_awaited_without_its_answer() {
+    let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
+    let gap_time = (0..1000).map(|step| STEP * step).find(|&now| {
+        searches.update_searches(now, &histories, || vec![MemberId(1)], |_| false);
+        searches.poll_trial_pulls(|_| true);
+        searches.poll_requests(now, &create_limits(4), |_| None);
+        searches.find_unserved_end(histories[0].range.first, 1, |_| true).is_some()
+    });
+    let expected = GAP_DEADLINE * SLOW_TRANSFER_FACTOR;
+    assert!(gap_time.is_some_and(|time| time.abs_diff(expected) <= 2 * TRIAL_INTERVAL), "gap_time {gap_time:?}");
+}
+
+#[test]
 fn holder_that_refuses_one_claim_is_asked_for_another_without_a_backoff() {
     let (mut searches, histories) = (Searches::default(), [create_history(1, 100), create_history(2, 100)]);
     for now in (0..=600).map(|step| STEP * step) {
