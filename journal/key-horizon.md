@@ -16,7 +16,23 @@ Keys expire on the log's clock, which counts running time. A client states wall 
 | The highest horizon so far | Not built. It refuses retries for good after one reading of 2099, and misses the keys that expire after the step. |
 | The second option, and the reading before the last step back | Chosen. That reading dates the earlier keys. It applies to attempts up to a day before the horizon that it gives, so a distant excursion refuses nothing. |
 
-An outage moves the horizon later by its duration, which costs an explicit error and never a repeat. After a step back of over a day, a retry whose key expired over a day earlier can still be a second update.
+After a step back of over a day, a retry whose key expired over a day earlier can still be a second update.
+
+## Outages
+
+At first an outage moved the horizon later by its duration. I accepted that, because it costs an explicit error and never a repeat. But the requests in flight at a crash are the ones that clients retry,
+and all of them that had not arrived got `outcome_unknown` once the outage was longer than the keys cover: 17 s with 16 MiB at 1,000/s. The node had forgotten none of those keys.
+`hub_publishes_beyond_the_key_share_without_a_refusal` showed it once, on a loaded machine. Its keys cover about a second. With a pause before its restart, it gave the same failure at the first try.
+
+| Option | Result |
+|---|---|
+| Date the horizon when a file expires | Not built. The first expiry after the restart adds the outage again. |
+| Store the wall clock with each key file | Not built. A clock that is corrected forward while the node runs leaves a horizon that is too early, which permits a repeat. |
+| Remember the last outage, or a list | Not built. A second restart displaces the first, and a list grows in a crash loop. |
+| Count downtime, and store the count with each key file | Chosen. The difference to the oldest file's count is subtracted. Steps back are subtracted from the count, so a clock that boots too high and is corrected leaves no credit. |
+
+A node cannot tell an outage from a clock that was slow and is corrected during the restart. With a client whose clock was right, it then accepts a retry that it would also have accepted before the restart.
+Outages within the oldest file's own period are not subtracted, which moves the horizon at most to the end of that file.
 
 ## Finding a key
 

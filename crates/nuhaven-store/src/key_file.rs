@@ -61,6 +61,8 @@ pub struct KeyFile {
     pub size: u64,
     /// The mean number of entries that have one home block.
     pub entries_per_block: u64,
+    /// [`crate::key_horizon::WallClock::downtime_micros`] when its newest entries were written.
+    pub downtime_micros: i64,
 }
 
 impl KeyFile {

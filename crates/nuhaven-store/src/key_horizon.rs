@@ -15,6 +15,9 @@ const MIN_STEP_MICROS: u64 = 1_000_000;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct WallClock {
     unix_micros: u64,
+    /// The total time in which the log's clock was stopped, less all steps back of the wall clock. A clock that reads too
+    /// high at a start lengthens that outage, and the step that corrects it cancels the error.
+    pub downtime_micros: i64,
     /// Both clocks just before the wall clock was last set back. It dates the keys from before that.
     last_step: Option<Reading>,
 }
@@ -42,22 +45,42 @@ impl State {
 
     /// See [`nuhaven_proto::storage::Storage::get_key_horizon_micros`].
     pub fn get_key_horizon_micros(&self, first_attempt_micros: u64) -> u64 {
-        let (horizon, WallClock { unix_micros, last_step }) = (self.get_log_horizon(), self.log.wall_clock);
+        let (horizon, WallClock { unix_micros, last_step, .. }) = (self.get_log_horizon(), self.log.wall_clock);
         if horizon == 0 {
             return 0;
         }
         let present = Reading { clock_micros: self.log.clock_micros, unix_micros };
         let earlier = last_step.map(|reading| reading.date_earlier_time(horizon));
         let earlier = earlier.filter(|micros| micros.saturating_sub(first_attempt_micros) <= MAX_STEP_COVERAGE_MICROS);
-        present.date_earlier_time(horizon).max(earlier.unwrap_or(0))
+        let expiry_micros = present.date_earlier_time(horizon).saturating_sub(self.get_downtime_since(horizon));
+        expiry_micros.max(unix_micros.saturating_sub(self.max_age_micros)).max(earlier.unwrap_or(0))
+    }
+
+    /// Returns the downtime since the first key file that was written after `clock_micros`.
+    fn get_downtime_since(&self, clock_micros: u64) -> u64 {
+        let total_micros = self.log.wall_clock.downtime_micros;
+        let file = self.log.key_files.iter().find(|file| file.last_micros >= clock_micros);
+        file.map_or(0, |file| total_micros.saturating_sub(file.downtime_micros).max(0).cast_unsigned())
+    }
+
+    /// Counts the time from the last reading until `unix_micros` as downtime. A period above the age limit is not counted:
+    /// it is either a corrected clock, or puts every earlier attempt below the horizon.
+    pub fn add_downtime(&mut self, unix_micros: u64) {
+        let clock = &mut self.log.wall_clock;
+        let micros = unix_micros.saturating_sub(clock.unix_micros);
+        if micros <= self.max_age_micros {
+            clock.downtime_micros = clock.downtime_micros.saturating_add_unsigned(micros);
+        }
     }
 
     /// Sets the wall clock after the log's clock has advanced by `elapsed_micros`.
     pub fn set_wall_clock(&mut self, elapsed_micros: u64, unix_micros: u64) {
         let (clock_micros, horizon) = (self.log.clock_micros, self.get_log_horizon());
-        let WallClock { unix_micros: previous_micros, last_step } = &mut self.log.wall_clock;
+        let WallClock { unix_micros: previous_micros, downtime_micros, last_step } = &mut self.log.wall_clock;
         let expected_micros = std::mem::replace(previous_micros, unix_micros).saturating_add(elapsed_micros);
-        if expected_micros.saturating_sub(unix_micros) >= MIN_STEP_MICROS {
+        let step_micros = expected_micros.saturating_sub(unix_micros);
+        if step_micros >= MIN_STEP_MICROS {
+            *downtime_micros = downtime_micros.saturating_sub_unsigned(step_micros);
             // Keys from before an earlier step may be left, and then its higher readings date all of them.
             let earlier = last_step.filter(|reading| reading.clock_micros >= horizon);
             let continued = earlier

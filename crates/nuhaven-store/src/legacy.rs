@@ -141,7 +141,8 @@ struct LegacyKeyFile {
 
 impl From<LegacyKeyFile> for KeyFile {
     fn from(LegacyKeyFile { offsets, entry_count, first_micros, last_micros, size }: LegacyKeyFile) -> Self {
-        Self { offsets, entry_count, first_micros, last_micros, size, entries_per_block: LEGACY_ENTRIES_PER_BLOCK }
+        let entries_per_block = LEGACY_ENTRIES_PER_BLOCK;
+        Self { offsets, entry_count, first_micros, last_micros, size, entries_per_block, downtime_micros: 0 }
     }
 }
 

@@ -34,6 +34,7 @@ fn hub_publishes_beyond_the_key_share_without_a_refusal() {
     assert_eq!(node.get("/v1/status").expect_json::<Status>(200).problems, []);
     let recent_time = Timestamp::now();
     let recent = publish_text(node, "recent");
+    let mut downtime = recent_time.duration_since(start_time).unsigned_abs() / 2;
 
     for round in ["before the restart", "after the restart"] {
         let node = &network.nodes[0];
@@ -46,6 +47,8 @@ fn hub_publishes_beyond_the_key_share_without_a_refusal() {
         create_request(node, round, &format_query(recent_time)).expect_status(201);
         assert_eq!(list_receipts(node), []);
         network.nodes[0].stop();
+        // The first outage is longer than the period that the keys cover.
+        std::thread::sleep(std::mem::take(&mut downtime));
         network.start_stopped_nodes();
     }
 }

@@ -40,9 +40,13 @@ impl Flusher {
     pub fn advance_clock(&mut self, now: Now) {
         self.reconnection.advance_time(now);
         self.clock.has_unwritten_reading = true;
-        let last = self.clock.advanced_at.replace(now.monotonic).unwrap_or(now.monotonic);
-        let step = now.monotonic.saturating_sub(last).min(MAX_STEP);
-        self.shared.state.write().advance_clock(step.as_micros() as u64, now.unix_micros);
+        let elapsed = self.clock.advanced_at.replace(now.monotonic).map(|last| now.monotonic.saturating_sub(last));
+        let step_micros = elapsed.unwrap_or_default().min(MAX_STEP).as_micros() as u64;
+        let mut state = self.shared.state.write();
+        if elapsed.is_none_or(|elapsed| elapsed > MAX_STEP) {
+            state.add_downtime(now.unix_micros.saturating_sub(step_micros));
+        }
+        state.advance_clock(step_micros, now.unix_micros);
     }
 
     pub(super) fn write_clock_if_due(&mut self) -> Result<(), StoreError> {

@@ -75,6 +75,7 @@ impl Flusher {
             last_micros,
             size: 0,
             entries_per_block: ENTRIES_PER_BLOCK,
+            downtime_micros: state.log.wall_clock.downtime_micros,
         });
         entries.sort_by_cached_key(|entry| entry.compute_sort_key(state.salt));
         entries.into_iter().for_each(|entry| writer.push_entry(&self.shared, entry));

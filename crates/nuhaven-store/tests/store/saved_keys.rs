@@ -251,6 +251,69 @@ fn distant_reading_of_the_wall_clock_leaves_no_trace_in_the_horizon() {
     }
 }
 
+const HOUR_MICROS: u64 = 3_600_000_000;
+
+/// Opens `disk` while the wall clock reads `unix_micros`.
+fn restart_store(disk: &MemoryFileSystem, unix_micros: u64) -> TestStore {
+    let mut store = open_store(disk, unix_micros);
+    store.now.unix_micros = unix_micros;
+    store.flusher.advance_clock(store.now);
+    store
+}
+
+#[test]
+fn outages_within_the_age_limit_do_not_move_the_horizon() {
+    let disk = MemoryFileSystem::default();
+    let mut store = restart_store(&disk, 0);
+    save_keys(&mut store, &disk, 0..60);
+    // A start may expire another file, even without an outage.
+    let expected = restart_store(&disk, HOUR_MICROS).writer.get_key_horizon_micros(0);
+    assert!(expected > 0);
+    for hour in [2, 5, 9] {
+        store = restart_store(&disk, hour * HOUR_MICROS);
+        assert_eq!(store.writer.get_key_horizon_micros(0), expected, "restart at hour {hour}");
+    }
+    store.now.monotonic += Duration::from_hours(1);
+    store.now.unix_micros += HOUR_MICROS;
+    store.flusher.advance_clock(store.now);
+    assert_eq!(store.writer.get_key_horizon_micros(0), expected, "after a suspension");
+    assert_eq!(restart_store(&disk.take_snapshot(), 25 * HOUR_MICROS).writer.get_key_horizon_micros(0), HOUR_MICROS);
+
+    // The keys from before the outages expire first, and then later ones.
+    for minute in 60..120 {
+        save_keys(&mut store, &disk, minute..minute + 1);
+        let is_expired =
+            |minute: &u32| store.writer.find_saved_key(create_key_hash((minute * KEYS_PER_MINUTE).into())).is_none();
+        let last_expired = u64::from((0..minute).rfind(is_expired).unwrap());
+        let saved_micros = (last_expired + 1) * 60_000_000 + if last_expired < 60 { 0 } else { 9 * HOUR_MICROS };
+        let horizon_micros = store.writer.get_key_horizon_micros(0);
+        assert!(horizon_micros > saved_micros, "minute {minute}");
+        assert!(minute >= 70 || horizon_micros < HOUR_MICROS, "minute {minute}");
+    }
+}
+
+#[test]
+fn wrong_clock_at_a_start_does_not_lower_the_horizon_once_it_is_corrected() {
+    const START_MICROS: u64 = 1 << 50;
+    for wrong_micros in [0, START_MICROS - 5 * HOUR_MICROS, START_MICROS + 9 * HOUR_MICROS, 1 << 60] {
+        for is_restarted in [false, true] {
+            let disk = MemoryFileSystem::default();
+            let mut store = restart_store(&disk, START_MICROS);
+            save_keys(&mut store, &disk, 0..60);
+            let expected = store.writer.get_key_horizon_micros(START_MICROS);
+            store = restart_store(&disk, wrong_micros);
+            store.advance_minutes(3).unwrap();
+            store.now.unix_micros = START_MICROS + 2 * HOUR_MICROS;
+            if is_restarted {
+                store = restart_store(&disk, store.now.unix_micros);
+            }
+            store.flusher.advance_clock(store.now);
+            // An attempt at time 0 is too early for the reading before a step to apply.
+            assert!(store.writer.get_key_horizon_micros(0) >= expected, "{wrong_micros}, {is_restarted}");
+        }
+    }
+}
+
 #[test]
 fn new_key_reads_almost_no_file_once_maintenance_has_built_the_filters() {
     let disk = MemoryFileSystem::default().with_read_time(Duration::from_secs(1));
