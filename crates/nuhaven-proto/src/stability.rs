@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::sample::{Samples, Voter};
-use crate::types::{MemberId, Slot};
-use crate::wire::{ChainReport, MAX_STABILITY_SLOTS};
+use crate::types::{MemberId, MessageId, Slot};
+use crate::wire::{ChainReport, MAX_STABILITY_SLOTS, Target};
 
 /// Added to the round trip before the first retry. It doubles with each attempt.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(25);
@@ -20,10 +20,25 @@ const REQUEST_LIFETIME: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Subject {
     Slot,
+    /// Any update at that `origin_seq`, so one answer covers a prefix of the chain.
     Update,
+    /// The update with this id. Each answer may need a lookup.
+    UpdateWithId(MessageId),
 }
 
-/// An exclusive index for each [`Subject`].
+impl Subject {
+    fn get_end_index(self) -> usize {
+        usize::from(self != Self::Slot)
+    }
+
+    fn to_key(self, slot: Slot) -> Key {
+        (slot.chain(), if let Self::UpdateWithId(id) = self { Some(id) } else { None })
+    }
+}
+
+/// A chain, and the id that its reports compare.
+type Key = (Slot, Option<MessageId>);
+/// The exclusive indexes of slots and of updates.
 type Ends = [u32; 2];
 
 #[derive(Default)]
@@ -39,8 +54,8 @@ struct Inquiry {
 
 #[derive(Default)]
 pub struct Stability {
-    stable_ends: BTreeMap<Slot, Ends>,
-    inquiries: BTreeMap<Slot, Inquiry>,
+    stable_ends: BTreeMap<Key, Ends>,
+    inquiries: BTreeMap<Key, Inquiry>,
     has_new_reports: bool,
     /// No query is due before this.
     due_at: Option<Duration>,
@@ -54,12 +69,12 @@ impl Stability {
 
     /// Returns one more than the highest index that is known to be stable in the chain of `slot`.
     pub fn get_end(&self, subject: Subject, slot: Slot) -> u32 {
-        self.stable_ends.get(&slot.chain()).map_or(0, |ends| ends[subject as usize])
+        self.stable_ends.get(&subject.to_key(slot)).map_or(0, |ends| ends[subject.get_end_index()])
     }
 
     /// Returns whether enough members have answered for the chain of `slot` to show its stable end.
     pub fn is_answered(&self, slot: Slot) -> bool {
-        self.stable_ends.contains_key(&slot.chain())
+        self.stable_ends.contains_key(&Subject::Slot.to_key(slot))
     }
 
     pub fn is_stable(&self, subject: Subject, slot: Slot) -> bool {
@@ -71,8 +86,8 @@ impl Stability {
         if self.is_stable(subject, slot) {
             return true;
         }
-        let inquiry = self.inquiries.entry(slot.chain()).or_default();
-        let awaited_end = &mut inquiry.awaited_ends[subject as usize];
+        let inquiry = self.inquiries.entry(subject.to_key(slot)).or_default();
+        let awaited_end = &mut inquiry.awaited_ends[subject.get_end_index()];
         if *awaited_end < slot.end() {
             (*awaited_end, inquiry.attempt_count, inquiry.due_at, self.due_at) = (slot.end(), 0, now, Some(now));
         }
@@ -82,15 +97,15 @@ impl Stability {
 
     /// Returns whether the members that have reported to lack `slot` include an honest one.
     pub fn is_refuted(&self, samples: &Samples, subject: Subject, slot: Slot) -> bool {
-        self.inquiries.get(&slot.chain()).is_some_and(|inquiry| {
-            let lacking = inquiry.reports.iter().flatten().filter(|ends| ends[subject as usize] < slot.end());
+        self.inquiries.get(&subject.to_key(slot)).is_some_and(|inquiry| {
+            let lacking = inquiry.reports.iter().flatten().filter(|ends| ends[subject.get_end_index()] < slot.end());
             lacking.count() >= samples.current().thresholds.feedback_threshold.into()
         })
     }
 
     pub fn handle_reports(&mut self, voter: Voter, reports: &[ChainReport]) {
         for report in reports {
-            let Some(inquiry) = self.inquiries.get_mut(&report.chain) else { continue };
+            let Some(inquiry) = self.inquiries.get_mut(&(report.chain, report.id)) else { continue };
             let index = usize::from(voter.number);
             inquiry.reports.resize(inquiry.reports.len().max(index + 1), None);
             let ends = inquiry.reports[index].get_or_insert_default();
@@ -108,17 +123,17 @@ impl Stability {
         let sample_threshold = usize::from(thresholds.commit_threshold);
         let committee_threshold =
             (sample_threshold * usize::from(samples.committee().sample_size)).div_ceil(thresholds.sample_size.into());
-        for (&chain, inquiry) in self.inquiries.iter_mut().filter(|(_, inquiry)| inquiry.has_new_reports) {
+        for (&key, inquiry) in self.inquiries.iter_mut().filter(|(_, inquiry)| inquiry.has_new_reports) {
             inquiry.has_new_reports = false;
-            for subject in [Subject::Slot, Subject::Update] {
+            for end_index in [0, 1] {
                 let find_end = |is_committee: bool, threshold: usize| {
                     let voters = samples.voters().iter().filter(|voter| voter.is_in_committee || !is_committee);
                     let reports = voters.filter_map(|voter| *inquiry.reports.get(usize::from(voter.number))?);
-                    let mut ends = Vec::from_iter(reports.map(|ends| ends[subject as usize]));
+                    let mut ends = Vec::from_iter(reports.map(|ends| ends[end_index]));
                     ends.len().checked_sub(threshold).map(|index| *ends.select_nth_unstable(index).1)
                 };
                 if let Some(new_end) = find_end(true, committee_threshold).max(find_end(false, sample_threshold)) {
-                    let end = &mut self.stable_ends.entry(chain).or_default()[subject as usize];
+                    let end = &mut self.stable_ends.entry(key).or_default()[end_index];
                     *end = new_end.max(*end);
                 }
             }
@@ -136,14 +151,14 @@ impl Stability {
         now: Duration,
         samples: &Samples,
         round_trip_time: Duration,
-    ) -> Vec<(MemberId, Vec<Slot>)> {
+    ) -> Vec<(MemberId, Vec<Target>)> {
         if self.due_at.is_none_or(|due_at| now < due_at) {
             return Vec::new();
         }
         self.remove_expired(now);
         let (mut due, mut next_due_at) = (Vec::new(), None::<Duration>);
-        for (&chain, inquiry) in &mut self.inquiries {
-            let stable_ends = self.stable_ends.get(&chain).copied().unwrap_or_default();
+        for (&key, inquiry) in &mut self.inquiries {
+            let stable_ends = self.stable_ends.get(&key).copied().unwrap_or_default();
             let open_ends =
                 [0, 1].map(|index| Some(inquiry.awaited_ends[index]).filter(|&end| end > stable_ends[index]));
             if open_ends == [None; 2] {
@@ -153,24 +168,24 @@ impl Stability {
                 let delay = FIRST_RETRY_DELAY.saturating_mul(2_u32.saturating_pow(inquiry.attempt_count));
                 inquiry.due_at = now + round_trip_time + delay.min(MAX_RETRY_DELAY);
                 inquiry.attempt_count += 1;
-                due.push((chain, open_ends.map(Option::unwrap_or_default)));
+                due.push((key, open_ends.map(Option::unwrap_or_default)));
             }
             next_due_at = Some(next_due_at.map_or(inquiry.due_at, |due_at| due_at.min(inquiry.due_at)));
         }
         self.due_at = next_due_at;
-        let list_slots = |voter: &Voter| {
-            let is_missing = |&&(chain, ends): &&(Slot, Ends)| {
-                let inquiry = &self.inquiries[&chain];
+        let list_targets = |voter: &Voter| {
+            let is_missing = |&&(key, ends): &&(Key, Ends)| {
+                let inquiry = &self.inquiries[&key];
                 let report = inquiry.reports.get(usize::from(voter.number)).copied().flatten().unwrap_or_default();
                 (voter.is_in_committee || inquiry.attempt_count > COMMITTEE_ATTEMPT_COUNT)
                     && (report[0] < ends[0] || report[1] < ends[1])
             };
-            let slots = Vec::from_iter(
-                due.iter().filter(is_missing).map(|(chain, ends)| chain.with_index(ends[0].max(ends[1]) - 1)),
-            );
-            (!slots.is_empty()).then_some((voter.member, slots))
+            let to_target =
+                |&((chain, id), ends): &(Key, Ends)| Target { slot: chain.with_index(ends[0].max(ends[1]) - 1), id };
+            let targets = Vec::from_iter(due.iter().filter(is_missing).map(to_target));
+            (!targets.is_empty()).then_some((voter.member, targets))
         };
-        samples.voters().iter().filter_map(list_slots).collect()
+        samples.voters().iter().filter_map(list_targets).collect()
     }
 
     pub fn remove_expired(&mut self, now: Duration) {
@@ -195,7 +210,7 @@ mod tests {
         slot: Slot,
         ends: Ends,
     ) {
-        let report = ChainReport { chain: slot.chain(), delivered_end: ends[0], recorded_end: ends[1] };
+        let report = ChainReport { chain: slot.chain(), id: None, delivered_end: ends[0], recorded_end: ends[1] };
         members.for_each(|member| stability.handle_reports(samples.get_voter(MemberId(member)).unwrap(), &[report]));
         stability.count_reports(samples);
     }
@@ -219,11 +234,15 @@ mod tests {
         let poll = |stability: &mut Stability, now| stability.poll_queries(now, &samples, Duration::ZERO);
         stability.request(Duration::ZERO, Subject::Update, link);
         let queries = poll(&mut stability, Duration::ZERO);
-        assert!(queries.len() == 10 && queries.iter().all(|(_, slots)| *slots == [link]));
+        assert!(
+            queries.len() == 10 && queries.iter().all(|(_, targets)| *targets == [Target { slot: link, id: None }])
+        );
         report_ends(&mut stability, &samples, 0..6, link, [5, 5]);
         assert!(poll(&mut stability, FIRST_RETRY_DELAY / 2).is_empty());
         let retries = poll(&mut stability, FIRST_RETRY_DELAY);
-        assert!(retries.len() == 4 && retries.iter().all(|(member, slots)| member.0 >= 6 && *slots == [link]));
+        assert!(
+            retries.len() == 4 && retries.iter().all(|(member, targets)| member.0 >= 6 && *targets == queries[0].1)
+        );
         assert!(poll(&mut stability, REQUEST_LIFETIME).is_empty() && stability.get_due_time().is_none());
     }
 }

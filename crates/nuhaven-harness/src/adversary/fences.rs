@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
-use nuhaven_proto::wire::{ChainReport, FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, Packet, SignedRequest};
+use nuhaven_proto::wire::{
+    ChainReport, FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, Packet, SignedRequest, Target,
+};
 use rand::RngExt;
 
 use super::context::{Context, ROUNDS_PER_SECOND};
@@ -172,10 +174,15 @@ pub struct FalseStability;
 
 impl Attack for FalseStability {
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
-        let Packet::StabilityQuery(slots) = request else { return false };
+        let Packet::StabilityQuery(targets) = request else { return false };
         let end = [u32::MAX, 0][peer.index() % 2];
-        let create_report = |slot: &Slot| ChainReport { chain: slot.chain(), delivered_end: end, recorded_end: end };
-        let reports = Packet::StabilityReports(slots.iter().map(create_report).collect());
+        let create_report = |&Target { slot, id }: &Target| ChainReport {
+            chain: slot.chain(),
+            id,
+            delivered_end: end,
+            recorded_end: end,
+        };
+        let reports = Packet::StabilityReports(targets.iter().map(create_report).collect());
         context.counters.increment("false_stability_reports");
         // The second copy must not count again.
         context.send_packet(peer, &reports);

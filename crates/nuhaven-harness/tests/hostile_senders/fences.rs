@@ -5,7 +5,7 @@ use std::time::Duration;
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::simulator;
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot};
-use nuhaven_proto::wire::{ChainReport, FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, Packet};
+use nuhaven_proto::wire::{ChainReport, FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, Packet, Target};
 
 use crate::coalition::{Coalition, SETTLE_TIME, decode_control};
 use crate::network::Network;
@@ -77,7 +77,12 @@ fn false_reports_count_once_toward_the_stability_of_a_link() {
     let threshold = usize::from(coalition.network.roster().roster().thresholds.commit_threshold);
     coalition.request_handler = Box::new(|_, packet| {
         let Packet::StabilityQuery(slots) = packet else { return Vec::new() };
-        let report = |slot: &Slot| ChainReport { chain: slot.chain(), delivered_end: u32::MAX, recorded_end: u32::MAX };
+        let report = |&Target { slot, id }: &Target| ChainReport {
+            chain: slot.chain(),
+            id,
+            delivered_end: u32::MAX,
+            recorded_end: u32::MAX,
+        };
         vec![Packet::StabilityReports(slots.iter().map(report).collect()); 3]
     });
     let limit_reporters = |network: &mut SimulatedNetwork, honest_count: usize| {

@@ -125,7 +125,7 @@ fn member_that_is_cut_off_is_no_evidence_of_a_lost_message() {
         (nodes.contains(&6) && !nodes.contains(&SENDER)) || (nodes[0] >= 8 && (is_vote || is_report()))
     });
     let second = run.simulation.add_publication(SENDER, 200, vec![first]);
-    let reports = vec![wire::ChainReport { chain, delivered_end: 0, recorded_end: 0 }];
+    let reports = vec![wire::ChainReport { chain, id: None, delivered_end: 0, recorded_end: 0 }];
     for _ in 0..(ABANDON_TIMEOUT_MS + STALL_TIMEOUT_MS) / 1000 {
         [8, 9]
             .into_iter()

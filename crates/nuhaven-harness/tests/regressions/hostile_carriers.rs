@@ -118,10 +118,9 @@ fn link_to_a_real_update_below_a_gap_over_carriers_is_delivered() {
 }
 
 /// Revocations leave an update at node 0 alone, and its sender gets another id recorded at that `origin_seq`. The index is
-/// then stable, so node 0 signs a reply that nobody echoes, and no member reports a missing link.
+/// then stable, so node 0 signs a reply that nobody echoes.
 #[test]
-#[should_panic(expected = "known issue: the reply blocks its sender")]
-fn known_issue_u72_reply_to_a_stranded_update_whose_index_has_another_id_blocks_its_sender() {
+fn reply_to_a_stranded_update_whose_index_has_another_id_fails_and_unblocks_its_sender() {
     let mut run = Script::new(20).with_byzantine(6..7, "silent").start_run();
     let slot = create_slot(6, Seq::new(1, HIGH_INCARNATION, 0));
     let [stranded, other] = ["stranded", "other"]
@@ -142,5 +141,8 @@ fn known_issue_u72_reply_to_a_stranded_update_whose_index_has_another_id_blocks_
     assert_eq!([0, 1].map(|node| run.list_updates(node).len()), [2, 1], "precondition: only node 0 has both ids");
     run.publish_request(0, create_content("reply", &[stranded.header().reference()])).unwrap();
     run.run_for(ABANDON_TIMEOUT_MS + 2 * STALL_TIMEOUT_MS);
-    assert_eq!(run.count_pending(0), 0, "known issue: the reply blocks its sender");
+    assert_eq!(run.count_pending(0), 0);
+    let later = run.publish_request(0, create_content("later", &[])).unwrap().reference.unwrap();
+    run.run_for(TOTALITY_MS);
+    assert!(run.find_delivery(1, later.id).is_some());
 }

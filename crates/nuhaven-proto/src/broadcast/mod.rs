@@ -56,7 +56,7 @@ pub use evidence::EvidenceSet;
 pub use progress::{Backlog, Certainty, Stall};
 use promises::{Promise, Proposals};
 pub use pruned::PrunedHistory;
-pub use records::Delivery;
+pub use records::{Delivery, UpdateState};
 use tally::Planes;
 
 use crate::config::Window;

@@ -1,10 +1,15 @@
 //! Routes the queries for stability, and answers those of other members.
 
+use std::task::Poll;
+
 use super::{Engine, NodeState};
+use crate::broadcast::UpdateState;
 use crate::flow::Allowances;
+use crate::history::LogHistory;
 use crate::stability::Subject;
-use crate::types::{MemberId, Slot};
-use crate::wire::{ChainReport, Packet};
+use crate::storage::Purpose;
+use crate::types::{MemberId, MessageRef, Slot};
+use crate::wire::{ChainReport, Packet, Target};
 
 impl Engine {
     /// Returns whether the update of the original in `origin` is known to be stable, and otherwise asks the sample.
@@ -13,23 +18,29 @@ impl Engine {
     }
 
     /// The answer reports deliveries, so it waits for the next sync.
-    pub(super) fn handle_stability_query(&mut self, peer: MemberId, slots: &[Slot]) {
-        if self.try_charge(peer, Allowances::LOOKUP_COST * slots.len()) && !self.durability.is_backlogged() {
-            let reports = Packet::StabilityReports(self.list_chain_reports(slots));
+    pub(super) fn handle_stability_query(&mut self, peer: MemberId, targets: &[Target]) {
+        if self.try_charge(peer, Allowances::LOOKUP_COST * targets.len()) && !self.durability.is_backlogged() {
+            let reports = Packet::StabilityReports(self.list_chain_reports(peer, targets));
             self.durability.hold_outputs().answers.push((peer, reports));
         }
     }
 
-    fn list_chain_reports(&self, slots: &[Slot]) -> Vec<ChainReport> {
-        let (frontier, recorded) = (self.broadcast.frontier(), self.broadcast.recorded());
-        let to_report = |&slot: &Slot| ChainReport {
-            chain: slot.chain(),
-            delivered_end: frontier.get_next_index(slot),
-            recorded_end: recorded.get_end(slot),
-        };
+    /// It omits a target whose lookup is unfinished. `peer` repeats the query, which then finds the result.
+    fn list_chain_reports(&mut self, peer: MemberId, targets: &[Target]) -> Vec<ChainReport> {
         // A sender fails its updates on reports that a slot is missing. This node may merely be behind.
         let is_current = self.state() == NodeState::Ready && !self.following.is_following();
-        slots.iter().filter(|&&slot| is_current || frontier.contains(slot)).map(to_report).collect()
+        let (frontier, recorded) = (self.broadcast.frontier(), self.broadcast.recorded());
+        let history = &mut LogHistory::new(self.durability.log(), &mut self.lookups, Purpose::Query);
+        let to_report = |&Target { slot, id }: &Target| {
+            let recorded_end =
+                match id.map(|id| self.broadcast.poll_update_state(peer, MessageRef { slot, id }, history)) {
+                    Some(Poll::Pending) => return None,
+                    Some(Poll::Ready(UpdateState::Contradicted)) => is_current.then_some(slot.index())?,
+                    _ => recorded.get_end(slot),
+                };
+            Some(ChainReport { chain: slot.chain(), id, delivered_end: frontier.get_next_index(slot), recorded_end })
+        };
+        targets.iter().filter(|target| is_current || frontier.contains(target.slot)).filter_map(to_report).collect()
     }
 
     pub(super) fn handle_stability_reports(&mut self, peer: MemberId, reports: &[ChainReport]) {
@@ -45,12 +56,13 @@ impl Engine {
             self.run_publisher(|publisher, context| publisher.sign_queue(context));
         }
         let (now, round_trip_time) = (self.now.monotonic, self.liveness.median_round_trip_time());
-        for (member, slots) in self.stability.poll_queries(now, self.broadcast.samples(), round_trip_time) {
+        for (member, targets) in self.stability.poll_queries(now, self.broadcast.samples(), round_trip_time) {
             if member == self.member_id {
-                self.handle_stability_reports(member, &self.list_chain_reports(&slots));
+                let reports = self.list_chain_reports(member, &targets);
+                self.handle_stability_reports(member, &reports);
             } else if self.liveness.is_responsive(now, member) {
                 self.counters.stability_queries += 1;
-                self.send_packet(member, &Packet::StabilityQuery(slots));
+                self.send_packet(member, &Packet::StabilityQuery(targets));
             }
         }
     }

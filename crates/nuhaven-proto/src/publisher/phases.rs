@@ -317,7 +317,7 @@ impl Publisher {
             !context.stability.request(context.now.monotonic, subject, dependency.slot)
                 && context.stability.is_refuted(context.samples, subject, dependency.slot)
         };
-        let dependencies = updates.map(|update| (Subject::Update, update)).chain(slots);
+        let dependencies = updates.map(|update| (Subject::UpdateWithId(update.id), update)).chain(slots);
         dependencies.filter(&mut is_lost).last().map(|(_, dependency)| dependency.id)
     }
 }

@@ -26,7 +26,7 @@ pub const MAX_QUERY_SLOTS: usize = 256;
 pub const MAX_ANSWER_VOTES: usize = 64;
 /// A [`Packet::Search`] with this many ranges fits one datagram.
 pub const MAX_SEARCH_RANGES: usize = 64;
-/// A [`Packet::StabilityReports`] with this many chains fits one datagram.
+/// A [`Packet::StabilityReports`] with this many chains and no id fits one datagram.
 pub const MAX_STABILITY_SLOTS: usize = 64;
 /// Bounds the parts of one searched range in [`Packet::Holdings`].
 pub const MAX_HELD_RUNS: usize = 8;
@@ -69,8 +69,8 @@ pub enum Packet {
     /// Like `Pull`, but each response ends before its payload.
     HeaderPull(Vec<Target>),
     Fence(Box<FencePacket>),
-    /// Asks how far the receiver has come in the chain of each slot.
-    StabilityQuery(Vec<Slot>),
+    /// Asks how far the receiver has come in the chain of each slot. With an id, it compares the original there too.
+    StabilityQuery(Vec<Target>),
     StabilityReports(Vec<ChainReport>),
 }
 
@@ -174,6 +174,8 @@ impl Answer {
 pub struct ChainReport {
     /// The slot at index 0.
     pub chain: Slot,
+    /// That of the query. `recorded_end` then stops at the queried index if only other ids are recorded there.
+    pub id: Option<MessageId>,
     /// The number of its slots that are delivered or inside a gap.
     pub delivered_end: u32,
     /// The number of its originals that are recorded, also through carriers, or inside a gap.
