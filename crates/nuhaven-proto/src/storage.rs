@@ -210,6 +210,8 @@ pub enum Record<'a> {
     /// Sets or removes a value of at most a payload's size. It is exempt from retention, and is read on demand. After 15 s, or
     /// 2 s without any delivery, it survives the loss of any one sector.
     Blob(EntryKey, Option<&'a [u8]>),
+    /// Makes a blob of the same batch survive the loss of any one sector as soon as that batch is durable.
+    BlobCopy(EntryKey),
     /// Releases the displaced messages, origins, unsaved updates and other sender state of log formats 1 to 5.
     LegacyOutboxImported,
     /// An intact copy of a damaged delivered message.

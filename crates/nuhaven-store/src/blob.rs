@@ -5,7 +5,7 @@ use nuhaven_proto::storage::EntryKey;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
 use crate::StoreError;
-use crate::record::{Location, StoredMessage, to_mirror_reference};
+use crate::record::{Location, StoredMessage, compute_part_checksums, to_mirror_reference};
 use crate::shared::Shared;
 
 /// Returns whether `seq` is that of a blob. No roster has version 0, and no displaced message has this incarnation.
@@ -28,6 +28,11 @@ pub fn to_blob_key(reference: MessageRef) -> Option<EntryKey> {
     let number = u64::from_le_bytes(std::array::from_fn(|index| reference.id.0[index]));
     let key = EntryKey { kind: reference.slot.sender.0 as u8, number };
     (to_blob_reference(key) == reference).then_some(key)
+}
+
+/// Returns the stored form of `value`, and its location without an offset.
+pub fn encode_blob(value: Bytes) -> (Location, StoredMessage) {
+    (Location::for_blob(&value), [Bytes::copy_from_slice(&compute_part_checksums(&value, 0)), value])
 }
 
 impl Shared {

@@ -15,6 +15,7 @@ use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use smallvec::SmallVec;
 
 use crate::StoreError;
+use crate::blob::{encode_blob, to_blob_reference};
 use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::{Key, terms::list_header_terms};
 use crate::key_file::{find_saved_key, select_key};
@@ -30,7 +31,7 @@ pub(crate) const RETAINED_CAPACITY: usize = 2048;
 /// A record that has no log offset yet.
 pub(crate) enum Operation {
     Message(MessageRef, Message),
-    /// A copy of the open message at this location.
+    /// A copy of the open message or blob at this location.
     Relocation(MessageRef, Location, StoredMessage),
     Repair(Message),
     Blob(EntryKey, Bytes),
@@ -55,6 +56,8 @@ pub struct Writer {
     overlay: Overlay,
     retained_gaps: RetainedGaps,
     recent_blobs: RecentBlobs,
+    /// The blobs whose second copies end the uncommitted batch, where they share one padding to the next sector.
+    copied_blobs: Vec<EntryKey>,
     /// Set from [`Storage::suspend_read_retries`] to [`Storage::resume_read_retries`].
     read_result: Option<Result<(), StoreError>>,
 }
@@ -88,6 +91,7 @@ impl Writer {
             overlay: Overlay::default(),
             retained_gaps,
             recent_blobs: RecentBlobs::default(),
+            copied_blobs: Vec::new(),
             read_result: None,
         }
     }
@@ -273,6 +277,7 @@ impl Storage for Writer {
                 overlay.blobs.insert(key, (batch, value.clone()));
                 value.map_or(Operation::Record(LogRecord::Blob(key, None)), |value| Operation::Blob(key, value))
             }
+            Record::BlobCopy(key) => return self.copied_blobs.push(key),
             Record::LegacyOutboxImported => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Imported)),
             Record::Gap(gap) => {
                 let first_index = gap.first_index.max(self.get_visible_end(gap.last));
@@ -295,6 +300,13 @@ impl Storage for Writer {
     }
 
     fn start_sync(&mut self) -> u64 {
+        for key in self.copied_blobs.drain(..) {
+            if let Some((_, Some(value))) = self.overlay.blobs.get(&key) {
+                let (mirror, (location, stored)) =
+                    (to_mirror_reference(to_blob_reference(key)), encode_blob(value.clone()));
+                self.operations.push_back(Operation::Relocation(mirror, location, stored));
+            }
+        }
         self.evict_durable_batches();
         let mut queue = self.shared.queue.lock();
         if self.shared.failure.get().is_some() {

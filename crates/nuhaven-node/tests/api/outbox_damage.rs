@@ -25,8 +25,10 @@ fn create_unsaved_updates(node_count: usize, state: MessageState) -> (Network, [
         assert_eq!(receipt.state, state);
         receipt.outbox_id
     });
-    // The node writes the second copy after 2 s.
-    thread::sleep(Duration::from_secs(3));
+    if state == MessageState::Pending {
+        // The node has not noticed the disconnection, so it writes the second copy after 2 s.
+        thread::sleep(Duration::from_secs(3));
+    }
     wait_until("a second copy", || find_bytes(&network.nodes[0], b"closed").len() > 1);
     network.nodes[0].stop();
     (network, ids)
@@ -47,21 +49,19 @@ fn unsaved_update_survives_one_damaged_copy() {
     }
 }
 
-/// A queued update has no copy at any peer, and the node writes its own second copy only after 2 s.
+/// A queued update has no copy at any peer.
 #[test]
-#[should_panic(expected = "known issue N37")]
-fn known_issue_n37_one_damaged_sector_fails_an_update_that_was_queued_just_before_a_stop() {
-    // On a busy host, one stop may take longer than that.
-    for _ in 0..5 {
+fn update_that_was_queued_just_before_a_stop_survives_one_damaged_copy() {
+    for copy_index in 0..2 {
         let mut network = Network::create(2, |_| {});
         let node = &mut network.nodes[0];
         node.start();
         let request = create_request(node, "closed", "timeout_ms=0").body(format!("{:^60000}", "closed"));
         assert_eq!(request.expect_json::<Receipt>(202).state, MessageState::Queued);
         node.stop();
-        let (file, offset) = find_bytes(node, b"closed")[0];
+        let (file, offset) = find_bytes(node, b"closed")[copy_index];
         node.file_system.flip_bit(file, offset, 0).unwrap();
-        assert_eq!(read_sent_texts(&mut network), ["closed"], "known issue N37");
+        assert_eq!(read_sent_texts(&mut network), ["closed"], "copy_index {copy_index}");
     }
 }
 

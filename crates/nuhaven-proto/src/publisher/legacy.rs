@@ -31,7 +31,8 @@ impl Publisher {
         if !is_obsolete && !self.outbox.iter_by_key(request.key_hash).any(is_imported) {
             let mut update = Update::new(Body::Unsigned(request), true);
             update.failure = failure;
-            self.outbox.insert(context.log, update, Some(&payload));
+            let number = self.outbox.insert(context.log, update, Some(&payload));
+            self.outbox.copy_payload(context.log, number);
         }
         context.log.request_sync()
     }

@@ -187,12 +187,21 @@ impl Outbox {
 
     pub fn insert(&mut self, log: &mut Log, mut update: Update, payload: Option<&[u8]>) -> Number {
         let number = self.next_number;
-        if payload.is_some() {
-            log.append(Record::Blob(EntryKind::Update.to_key(number), payload));
+        if let Some(payload) = payload {
+            self.write_payload(log, number, payload);
         }
         update.batch = log.set_entry(EntryKind::Update.to_key(number), &update);
         self.index_update(number, update);
         number
+    }
+
+    pub fn write_payload(&self, log: &mut Log, number: Number, payload: &[u8]) {
+        log.append(Record::Blob(EntryKind::Update.to_key(number), Some(payload)));
+    }
+
+    /// Adds a second copy of a payload that was written in this batch.
+    pub fn copy_payload(&self, log: &mut Log, number: Number) {
+        log.append(Record::BlobCopy(EntryKind::Update.to_key(number)));
     }
 
     /// Changes an update, and writes it to the log.

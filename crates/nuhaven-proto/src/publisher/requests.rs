@@ -104,6 +104,10 @@ impl Publisher {
         let mut update = Update::new(body, true);
         update.accepted_at = Some(self.voting_time);
         let number = self.outbox.insert(context.log, update, Some(&payload));
+        // Otherwise the log and the peers are about to get the message.
+        if context.is_disconnected || self.outbox.get(number).header().is_none() {
+            self.outbox.copy_payload(context.log, number);
+        }
         self.remove_failed(context.log, key_hash);
         Ok(self.get_status(number))
     }

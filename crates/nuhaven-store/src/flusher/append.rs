@@ -10,13 +10,14 @@ use nuhaven_proto::types::{MessageRef, Votes};
 
 use super::Flusher;
 use crate::StoreError;
+use crate::blob::{encode_blob, to_blob_reference};
 use crate::block::{BlockFile, compute_block_size};
 use crate::entry::StoredDelivery;
 use crate::file_system::sectors::{MAX_SECTOR_SIZE, create_filler};
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
 use crate::record::{
-    CompactVote, Location, LogRecord, StoredMessage, compute_checksums, compute_part_checksums, encode_metadata,
-    encode_records, to_mirror_reference,
+    CompactVote, Location, LogRecord, StoredMessage, compute_checksums, encode_metadata, encode_records,
+    to_mirror_reference,
 };
 use crate::state::State;
 use crate::tail::{Increment, Tail};
@@ -293,9 +294,8 @@ impl Flusher {
                 builder.records.push(LogRecord::Message(reference, location));
             }
             Operation::Blob(key, value) => {
-                let checksums = Bytes::copy_from_slice(&compute_part_checksums(&value, 0));
-                let mut location = Location::for_blob(&value);
-                location.offset = builder.push_stored_message([checksums, value]);
+                let (location, stored) = encode_blob(value);
+                let location = builder.push_open_message(state, to_blob_reference(key), location, stored);
                 builder.records.push(LogRecord::Blob(key, Some(location)));
             }
             Operation::Repair(message) => builder.repairs.push(message),

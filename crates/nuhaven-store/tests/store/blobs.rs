@@ -15,10 +15,14 @@ fn open_store(disk: &MemoryFileSystem, nonce: u64) -> TestStore {
     TestStore::try_open(disk.clone(), Config { max_bytes: 2 << 20, ..Config::new(nonce) }).unwrap()
 }
 
-/// Returns a copy of `disk` for each sector of a segment that has a run of `payload_byte`, with zeros in that sector.
-fn list_damaged_disks(disk: &MemoryFileSystem, payload_byte: u8) -> Vec<MemoryFileSystem> {
+/// Returns a copy of `disk` for each sector of a selected file that has a run of `payload_byte`, with zeros in that sector.
+fn list_damaged_disks(
+    disk: &MemoryFileSystem,
+    payload_byte: u8,
+    is_selected: fn(FileId) -> bool,
+) -> Vec<MemoryFileSystem> {
     let mut disks = Vec::new();
-    for (file, content) in read_files(disk).into_iter().filter(|(file, _)| matches!(file, FileId::Segment(_))) {
+    for (file, content) in read_files(disk).into_iter().filter(|&(file, _)| is_selected(file)) {
         for (offset, sector) in (0..).step_by(SECTOR_SIZE as usize).zip(content.chunks(SECTOR_SIZE as usize)) {
             if sector.windows(32).any(|bytes| bytes == [payload_byte; 32]) {
                 let damaged = disk.take_snapshot();
@@ -43,13 +47,33 @@ fn lasting_blob_survives_the_loss_of_any_sector_and_is_repaired() {
             store.advance_minutes(1).unwrap();
         }
         assert_eq!(disk.list_files().unwrap().contains_key(&FileId::Segment(0)), !is_relocated);
-        for damaged in list_damaged_disks(&disk, 200) {
+        for damaged in list_damaged_disks(&disk, 200, |file| matches!(file, FileId::Segment(_))) {
             let is_repairable = |problem: &Problem| problem.description.contains("outbox") && problem.is_repairable;
             assert!(verify(damaged.clone()).unwrap().problems.iter().any(is_repairable));
             let mut store = open_store(&damaged, 2);
             assert_eq!(store.writer.read_blob(KEY).unwrap(), [200; 100][..], "is_relocated {is_relocated}");
             store.advance_minutes(1).unwrap();
             assert!(!verify(damaged).unwrap().problems.iter().any(|problem| problem.description.contains("outbox")));
+        }
+    }
+}
+
+#[test]
+fn copied_blob_survives_the_loss_of_any_sector_right_after_its_sync() {
+    for size in [100, 5000, 60_000] {
+        let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
+        let (mut store, value, removed_key) = (open_store(&disk, 1), vec![200; size], EntryKey { number: 8, ..KEY });
+        store.commit_records(&[
+            Record::Blob(removed_key, Some(b"removed")),
+            Record::BlobCopy(removed_key),
+            Record::Blob(KEY, Some(&value)),
+            Record::BlobCopy(KEY),
+            Record::Blob(removed_key, None),
+        ]);
+        for damaged in list_damaged_disks(&disk, 200, |_| true) {
+            let mut store = open_store(&damaged, 2);
+            assert_eq!(store.writer.read_blob(KEY).unwrap(), value, "size {size}");
+            assert_eq!(store.writer.read_blob(removed_key), None);
         }
     }
 }
@@ -65,7 +89,10 @@ fn blob_is_copied_after_2_s_in_an_idle_log_and_after_15_s_in_a_busy_one() {
             store.deliver_messages(&messages[seconds - 1..][..is_busy.into()]);
             store.now.monotonic += std::time::Duration::from_secs(1);
             store.flusher.run_maintenance(store.now).unwrap();
-            open_store(&list_damaged_disks(&disk, 200)[0], 2).writer.read_blob(KEY).is_some()
+            open_store(&list_damaged_disks(&disk, 200, |file| matches!(file, FileId::Segment(_)))[0], 2)
+                .writer
+                .read_blob(KEY)
+                .is_some()
         });
         assert_eq!(seconds, Some(expected_seconds));
     }
@@ -91,7 +118,7 @@ fn replaced_blob_never_falls_back_to_its_earlier_value() {
     store.commit_records(&[Record::Blob(KEY, Some(&[100; 100]))]);
     store.advance_minutes(1).unwrap();
     store.commit_records(&[Record::Blob(KEY, Some(&[200; 60_000]))]);
-    for damaged in list_damaged_disks(&disk, 200) {
+    for damaged in list_damaged_disks(&disk, 200, |file| matches!(file, FileId::Segment(_))) {
         assert_eq!(open_store(&damaged, 2).writer.read_blob(KEY), None);
     }
 }
@@ -101,7 +128,7 @@ fn lost_sector_in_the_last_sync_discards_no_entry_and_no_blob_key() {
     let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
     open_store(&disk, 1)
         .commit_records(&[Record::Blob(KEY, Some(&[200; 60_000])), Record::Entry(KEY, Some(&[200; 300]))]);
-    for damaged in list_damaged_disks(&disk, 200) {
+    for damaged in list_damaged_disks(&disk, 200, |file| matches!(file, FileId::Segment(_))) {
         assert_ne!(verify(damaged.clone()).unwrap().problems, []);
         let recovered = open_store(&damaged, 2).recovered;
         assert_eq!((recovered.entries, recovered.blob_keys), ([(KEY, vec![200; 300].into())].into(), vec![KEY]));
