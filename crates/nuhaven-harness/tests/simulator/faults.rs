@@ -306,8 +306,7 @@ fn sender_repairs_its_damaged_pending_message_instead_of_forking() {
 
 /// Peers hold the message, but a new key ignores their proposals.
 #[test]
-#[should_panic(expected = "known issue U70")]
-fn known_issue_u70_new_key_does_not_repair_a_damaged_pending_update() {
+fn new_key_repairs_a_damaged_pending_update_of_its_old_key() {
     let mut script = Script::new().with_load(0..100, 0..1);
     script.publications[0].size = 65_536;
     let mut simulation = script.start();
@@ -323,7 +322,7 @@ fn known_issue_u70_new_key_does_not_repair_a_damaged_pending_update() {
     let have_failed = [0, 1].map(|index| matches!(simulation.list_responses(index).last(), Some(Response::Failed(_))));
     assert_eq!(have_failed, [publications.is_empty(); 2], "an update is delivered or fails explicitly");
     simulation.assert_promises();
-    assert_eq!(publications, [Some(0), Some(1)], "known issue U70");
+    assert_eq!(publications, [Some(0), Some(1)]);
 }
 
 #[test]

@@ -169,6 +169,10 @@ impl Engine {
         if self.get_send_error().is_some() || self.recovery.is_some() {
             return;
         }
+        if let Some(damaged) = self.publisher.get_damaged_original() {
+            let voters = Vec::from_iter(self.broadcast.samples().voters().iter().map(|voter| voter.member));
+            self.pull_missing([(damaged, &voters[..])]);
+        }
         let (durable_batch, is_overdue) = (self.durability.last_durable(), self.publisher.may_be_superseded(now));
         let Some((signed, members)) = self.proposer.poll_requests(now, round_trip_time, durable_batch, is_overdue)
         else {
@@ -194,13 +198,8 @@ impl Engine {
         let claims = self.proposer.list_claims().into_iter();
         let resolutions = BTreeMap::from_iter(claims.map(|claim| (claim, self.resolve_claim(claim))));
         let count = self.proposer.count_replies(self.member_id, self.rosters.current_version(), &resolutions);
-        let pull_interval = PULL_INTERVAL + 2 * self.liveness.median_round_trip_time();
-        if !count.missing.is_empty() && self.timers.fence_pull.try_fire(self.now.monotonic, pull_interval) {
-            for (&missing, members) in &count.missing {
-                for member in Vec::from_iter(members.sample(&mut self.rng, PULL_SOURCE_COUNT).copied()) {
-                    self.pull_with_ancestors(member, missing);
-                }
-            }
+        if !count.missing.is_empty() {
+            self.pull_missing(count.missing.iter().map(|(&missing, members)| (missing, &members[..])));
         }
         let has_stragglers =
             self.proposer.iter_unanswered().any(|member| self.liveness.has_answered(self.now.monotonic, member));
@@ -210,6 +209,18 @@ impl Engine {
             let tip = self.run_publisher(|publisher, context| publisher.choose_tip(context, count.highest));
             if let Some(fetched) = self.read_fetched_originals(tip) {
                 self.run_publisher(|publisher, context| publisher.finish_prepare(context, tip, fetched));
+            }
+        }
+    }
+
+    /// Asks some of the given members for each own message, if that is due.
+    fn pull_missing<'a>(&mut self, sources: impl IntoIterator<Item = (MessageRef, &'a [MemberId])>) {
+        let pull_interval = PULL_INTERVAL + 2 * self.liveness.median_round_trip_time();
+        if self.timers.fence_pull.try_fire(self.now.monotonic, pull_interval) {
+            for (missing, members) in sources {
+                for member in Vec::from_iter(members.sample(&mut self.rng, PULL_SOURCE_COUNT).copied()) {
+                    self.pull_with_ancestors(member, missing);
+                }
             }
         }
     }

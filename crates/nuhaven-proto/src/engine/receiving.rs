@@ -44,6 +44,7 @@ impl Engine {
         let (header, reference) = (routed.message.header(), routed.message.header().reference());
         if class == Class::Pull {
             self.record_unusable_response(peer, header);
+            self.publisher.repair_original(self.durability.log(), &routed.message);
         }
         let push_action = match class {
             _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => PushAction::Refuse,

@@ -97,6 +97,8 @@ pub struct Publisher {
     flight: Flight,
     /// The id and the original of each own carrier whose update is not stable.
     carriers: BTreeMap<Seq, (MessageId, MessageRef)>,
+    /// The next update to carry if it has no intact copy here, and the voting time at which it fails.
+    damaged_original: Option<(MessageRef, Duration)>,
     /// The highest term in which this node's key is known to have signed.
     known_term: u32,
     /// The last slot that this process has signed.
@@ -152,6 +154,7 @@ impl Publisher {
             phase: Phase::Starting { start_at: None },
             flight: Flight::default(),
             carriers: BTreeMap::new(),
+            damaged_original: None,
             known_term: 0,
             last_signed_seq: None,
             restored_term: 0,
@@ -311,6 +314,23 @@ impl Publisher {
 
     pub fn read_signed(&self, log: &mut Log, update: MessageRef) -> Option<Message> {
         self.outbox.read_original(log, self.outbox.find_by_id(update.id)?)
+    }
+
+    /// Returns the damaged update that the next carrier waits for.
+    pub fn get_damaged_original(&self) -> Option<MessageRef> {
+        self.damaged_original.map(|(original, _)| original).filter(|&original| self.find_signed(original).is_some())
+    }
+
+    /// Restores the payload of [`Self::get_damaged_original`] if `message` has it. The known id replaces a signature check.
+    pub fn repair_original(&mut self, log: &mut Log, message: &Message) {
+        let header = message.header();
+        if self.get_damaged_original() == Some(header.reference())
+            && blake3::hash(&message.payload()) == header.payload_hash()
+            && let Some(number) = self.outbox.find_by_id(header.id())
+        {
+            self.outbox.write_payload(log, number, &message.payload());
+            self.damaged_original = None;
+        }
     }
 
     pub fn is_base(&self, update: MessageRef) -> bool {

@@ -8,6 +8,7 @@ use super::api::FailureCause;
 use super::outbox::{Body, Number, Request};
 use super::requests::OVERLOAD_MEMORY;
 use super::{Context, Phase, Publisher, STALL_TIMEOUT};
+use crate::config::GAP_DEADLINE;
 use crate::keys::verify_signature;
 use crate::message::{CarrierDraft, Content, Draft, Header, Message, Prior};
 use crate::stability::Subject;
@@ -225,11 +226,25 @@ impl Publisher {
         None
     }
 
+    /// Returns whether `original` has no intact copy here, and a member may still serve one. A fence does not restore the
+    /// update of a retired key, but its id in the outbox shows that this data directory has signed it.
+    fn is_awaiting_repair(&mut self, context: &mut Context<'_>, number: Number, original: MessageRef) -> bool {
+        let previous = self.damaged_original.take().filter(|&(damaged, _)| damaged == original);
+        let deadline = previous.map_or(self.voting_time + GAP_DEADLINE, |(_, deadline)| deadline);
+        if self.voting_time < deadline
+            && (previous.is_some() || self.outbox.read_payload(context.log, number).is_none())
+        {
+            self.damaged_original = Some((original, deadline));
+        }
+        self.damaged_original.is_some()
+    }
+
     /// A carrier need not be durable, because no later process signs in its term. Its original must be, like any sent update.
     fn sign_carrier(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
         let continuation = self.get_continuation(context).filter(|continuation| continuation.hold.is_none())?;
-        let (number, _) = self.outbox.iter_signed(continuation.last_origin_seq).next()?;
-        if self.outbox.get(number).batch > durable_batch {
+        let (number, header) = self.outbox.iter_signed(continuation.last_origin_seq).next()?;
+        if self.outbox.get(number).batch > durable_batch || self.is_awaiting_repair(context, number, header.reference())
+        {
             return None;
         }
         let original = self.read_original(context, number)?;
