@@ -17,23 +17,31 @@ pub struct RetainedGaps {
     indexes_by_chain: BTreeMap<Slot, Vec<Range<u32>>>,
 }
 
-impl RetainedGaps {
-    /// Reads no file if every gap is pruned. An unreadable gap counts as held, which only makes a searching peer wait.
-    pub fn load(reader: &Reader) -> Self {
-        let (mut gaps, state) = (Self::default(), reader.shared.state.read());
+impl Reader {
+    /// Lists the readable gaps in `positions`, each with its position. Reads no file if every gap is pruned.
+    pub fn list_gaps(&self, mut positions: Range<u64>) -> Vec<(u64, Gap)> {
+        let state = self.shared.state.read();
         let has_gaps = state.log.gap_floors.last_slots().any(|slot| !state.log.pruned_floors.contains(slot));
-        let mut positions = state.positions();
         drop(state);
-        let clauses = [Clause::for_all_gaps()];
+        let (mut gaps, clauses) = (Vec::new(), [Clause::for_all_gaps()]);
         while has_gaps && !positions.is_empty() {
-            for position in reader.find_candidates(&mut positions, &clauses, Direction::Forward, MAX_STEP_ENTRY_COUNT) {
-                if let Ok(Some(entries)) = reader.shared.read_stored_entries(position..position + 1)
+            for position in self.find_candidates(&mut positions, &clauses, Direction::Forward, MAX_STEP_ENTRY_COUNT) {
+                if let Ok(Some(entries)) = self.shared.read_stored_entries(position..position + 1)
                     && let [StoredEntry::Gap(gap, _)] = entries[..]
                 {
-                    gaps.insert(gap);
+                    gaps.push((position, gap));
                 }
             }
         }
+        gaps
+    }
+}
+
+impl RetainedGaps {
+    /// An unreadable gap counts as held, which only makes a searching peer wait.
+    pub fn load(reader: &Reader) -> Self {
+        let (mut gaps, positions) = (Self::default(), reader.shared.state.read().positions());
+        reader.list_gaps(positions).into_iter().for_each(|(_, gap)| gaps.insert(gap));
         gaps
     }
 

@@ -1,13 +1,10 @@
 //! Reads the `duplicate_of` marks of messages of format 1, whose senders could sign an update more than once.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use nuhaven_proto::message::Header;
-use nuhaven_proto::types::{MessageId, MessageRef, Slot};
-use nuhaven_store::{Cursor, EntryBody, ReadError, Reader};
-
-use super::ancestors::is_format_1;
+use nuhaven_proto::types::{MessageId, MessageRef};
+use nuhaven_store::{EntryBody, ReadError, Reader};
 
 /// 128 KiB, which saves 99% of the lookups with 10,000 aliases.
 const BITMAP_WORD_COUNT: usize = 1 << 14;
@@ -82,33 +79,8 @@ pub fn find_original(reader: &Reader, body: &EntryBody) -> Result<Option<Message
     Ok(is_same_update(reader, &original.header, &delivery.header)?.then_some(id))
 }
 
-/// Finds the unseen records after `start` whose alias the client has, because its last node had them in the opposite order.
-///
-/// Returns the header of each with the id of that alias, by slot.
-pub fn find_seen_copies(
-    reader: &Reader,
-    start: Cursor,
-    is_seen: impl Fn(Slot) -> bool,
-) -> Result<BTreeMap<Slot, (Header, MessageId)>, ReadError> {
-    let ((end, last_slots), mut copies) = (reader.get_end_frontier(), BTreeMap::new());
-    let has_unseen_format_1 = last_slots.into_iter().any(|slot| is_format_1(slot) && !is_seen(slot));
-    let mut positions = start.position()..end.position();
-    while has_unseen_format_1 && !positions.is_empty() {
-        for id in reader.list_alias_ids(&mut positions)? {
-            if reader.find_by_id(id)?.is_some_and(|alias| is_seen(alias.slot))
-                && let Some(original_id) = find_original_by_id(reader, id)?
-                && reader.find_by_id(original_id)?.is_some_and(|original| !is_seen(original.slot))
-                && let Some(original) = reader.read_header_by_id(original_id)?
-            {
-                copies.insert(original.header.origin_slot(), (original.header.to_detached(), id));
-            }
-        }
-    }
-    Ok(copies)
-}
-
 /// Like [`find_original`]. For an unrepairable message, only the log's mark remains to decide.
-fn find_original_by_id(reader: &Reader, id: MessageId) -> Result<Option<MessageId>, ReadError> {
+pub(super) fn find_original_by_id(reader: &Reader, id: MessageId) -> Result<Option<MessageId>, ReadError> {
     let Some(marked_id) = reader.find_duplicate_of(id)? else { return Ok(None) };
     match reader.read_header_by_id(id)? {
         Some(delivery) => find_original(reader, &EntryBody::Delivery(delivery)),

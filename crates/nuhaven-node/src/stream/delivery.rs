@@ -1,20 +1,20 @@
 //! The state machine of one delivery stream.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use nuhaven_client::types::{AncestorsMark, BLOCKED_TIMEOUT, Checkpoint, Heartbeat, NodeState, Progress, StreamLine};
-use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
-use nuhaven_proto::types::{MemberId, MessageId, Slot};
+use nuhaven_proto::types::{MemberId, Slot};
 use nuhaven_store::{Cursor, Filter, Follower, ReadError, Reader};
 
-use super::alias::{AliasResolver, find_seen_copies};
+use super::alias::AliasResolver;
 use super::ancestors::Compactor;
 use super::chunk::{Chunk, ChunkRequest, Format, SlotRange};
 use super::progress::{FrontierReport, MAX_ENTRIES_PER_LINE, create_entry, list_segment_entries};
 use super::seen::SeenSet;
+use super::seen_copies::SeenCopies;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -85,6 +85,8 @@ pub enum StreamError {
     Read(ReadError),
     /// The node lacks the first update of this chain, and retains a record that the checkpoint may cover through it.
     UnknownAncestors(Slot),
+    /// The node lacks this seen update of message format 1, and the next record may be another copy of it.
+    UnknownCopy(Slot),
     /// A stream without `follow` has waited in vain for a chain of its checkpoint.
     BehindCheckpoint,
 }
@@ -98,7 +100,7 @@ impl From<ReadError> for StreamError {
 impl StreamError {
     /// Whether the HTTP status is 410.
     pub fn is_pruned(&self) -> bool {
-        matches!(self, Self::Read(ReadError::Pruned { .. }) | Self::UnknownAncestors(_))
+        matches!(self, Self::Read(ReadError::Pruned { .. }) | Self::UnknownAncestors(_) | Self::UnknownCopy(_))
     }
 }
 
@@ -135,8 +137,7 @@ pub struct DeliveryStream {
     follower: Follower,
     /// Empty once the stream has passed its checkpoint.
     seen: SeenSet,
-    /// See [`find_seen_copies`].
-    seen_copies: BTreeMap<Slot, (Header, MessageId)>,
+    seen_copies: SeenCopies,
     has_checkpoint: bool,
     compactor: Option<Compactor>,
     /// The pruned ranges that the checkpoint lacks, which precede the records after `cursor`.
@@ -172,7 +173,7 @@ impl DeliveryStream {
             options,
             follower,
             seen: SeenSet::default(),
-            seen_copies: BTreeMap::new(),
+            seen_copies: SeenCopies::default(),
             has_checkpoint: false,
             compactor: None,
             pruned_gaps: VecDeque::new(),
@@ -210,7 +211,7 @@ impl DeliveryStream {
         let frontier_report = options.filter.as_ref().map(|_| FrontierReport::new(reader, &seen, Duration::ZERO));
         let end = frontier_report.as_ref().map_or_else(|| reader.get_end_cursor(), |report| report.cursor);
         let compactor = options.with_ancestors.then(|| Compactor::new(reader, checkpoint, |slot| seen.contains(slot)));
-        let seen_copies = find_seen_copies(reader, start, |slot| seen.contains(slot))?;
+        let seen_copies = SeenCopies::new(reader, start, &seen, options.accept_gap)?;
         seen.remove_passed_entries(reader, start);
         let stream = Self::new(reader, options, start..end)?;
         Ok(Self { seen, seen_copies, has_checkpoint: true, compactor, pruned_gaps, frontier_report, ..stream })
@@ -233,6 +234,7 @@ impl DeliveryStream {
     /// The memory that depends on the size of the checkpoint or of the frontier.
     pub(super) fn get_memory_size(&self) -> usize {
         self.seen.get_memory_size()
+            + self.seen_copies.get_memory_size()
             + self.compactor.as_ref().map_or(0, Compactor::get_memory_size)
             + self.frontier_report.as_ref().map_or(0, FrontierReport::get_memory_size)
             + self.pruned_gaps.len() * size_of::<SlotRange>()
@@ -409,6 +411,7 @@ impl DeliveryStream {
         {
             (self.cursor, self.blocked) = (self.limit_end(cursor), None);
         }
+        self.seen_copies.update_awaited_slots(reader, self.cursor, &self.seen, expired_sender)?;
         if self.seen.remove_passed_entries(reader, self.cursor) {
             self.covered_position = self.cursor.position();
         }
@@ -437,7 +440,11 @@ impl DeliveryStream {
                     self.blocked = None;
                     return Ok(output);
                 }
-                let waiting_slot = chunk.get_records(start..end).first().map(|record| record.slots.last);
+                let waiting_record = chunk.get_records(start..end).first();
+                if let Some(slot) = waiting_record.and_then(|record| self.seen_copies.find_missing_slot(record)) {
+                    return Err(StreamError::UnknownCopy(slot));
+                }
+                let waiting_slot = waiting_record.map(|record| record.slots.last);
                 if let Some(chain) = waiting_slot.and_then(|slot| self.seen.find_unknown_chain(slot)) {
                     return Err(StreamError::UnknownAncestors(chain));
                 }
@@ -494,7 +501,9 @@ impl DeliveryStream {
         for record in chunk.get_records(self.cursor..end) {
             let slots = self.seen.find_unseen(record.slots).filter(|_| record.matches(self.options.filter.as_deref()));
             let slots = slots.filter(|slots| !self.seen.is_assumed(slots.last, record.is_gap));
-            if self.options.limit == 0 || slots.is_some_and(|slots| self.seen.is_uncertain(slots.last)) {
+            let is_uncertain =
+                |slots: SlotRange| self.seen.is_uncertain(slots.last) || self.seen_copies.is_uncertain(record);
+            if self.options.limit == 0 || slots.is_some_and(is_uncertain) {
                 end = self.cursor;
                 break;
             }
@@ -504,7 +513,7 @@ impl DeliveryStream {
             {
                 compactor.add_chains(reader, &[record.slots.last]);
             }
-            let seen_copy = slots.and_then(|slots| self.seen_copies.remove(&slots.last));
+            let seen_copy = slots.and_then(|slots| self.seen_copies.take_alias(slots.last));
             let slots = slots.filter(|_| seen_copy.is_none() || self.options.format.with_aliases);
             let is_unchanged = slots == Some(record.slots) && seen_copy.is_none();
             self.options.limit -= u64::from(slots.is_some());

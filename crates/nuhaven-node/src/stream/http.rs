@@ -223,6 +223,13 @@ impl From<StreamError> for ApiError {
                 );
                 Self::new(410, "pruned", detail)
             }
+            StreamError::UnknownCopy(Slot { sender, seq: Seq(seq) }) => {
+                let detail = format!(
+                    "this node lacks the update with sender_id {sender} and seq {seq}, which an earlier release may have \
+                     signed twice; resume at another node, or pass accept_gap=true to risk getting it again"
+                );
+                Self::new(410, "pruned", detail)
+            }
             StreamError::BehindCheckpoint => {
                 Self::new(503, "recovering", "the node has not yet delivered every message in the checkpoint")
             }

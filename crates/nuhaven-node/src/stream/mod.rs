@@ -13,6 +13,7 @@ pub(crate) mod encode;
 mod http;
 mod progress;
 mod seen;
+mod seen_copies;
 
 pub use alias::AliasResolver;
 pub(crate) use ancestors::compact_checkpoint;

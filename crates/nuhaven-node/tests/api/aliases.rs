@@ -2,10 +2,10 @@
 
 use nuhaven_client::types::{Checkpoint, Delivery, StreamLine};
 use nuhaven_proto::message::{Content, Message};
-use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_proto::storage::{DeliveryNotes, Gap, Record};
 use reqwest::blocking::RequestBuilder;
 
-use crate::history::{Incarnation, damage_bytes, get_id, write_deliveries};
+use crate::history::{Incarnation, append_records, damage_bytes, get_id, write_deliveries};
 use crate::network::{Network, RequestExt};
 
 pub fn create_plain(message: &Message) -> (&Message, DeliveryNotes) {
@@ -22,14 +22,17 @@ fn create_checkpoint(message: &Message) -> Checkpoint {
     checkpoint
 }
 
-/// Returns the id of each line, and for an alias the id that it stands for.
-fn read_id_pairs(request: RequestBuilder) -> Vec<(String, Option<String>)> {
-    let pairs = request.read_lines().map(|line| match line {
+/// Returns the id of `line`, and for an alias the id that it stands for.
+fn to_id_pair(line: StreamLine) -> (String, Option<String>) {
+    match line {
         StreamLine::Delivery(delivery) => (delivery.id, None),
         StreamLine::Alias(alias) => (alias.id, Some(alias.duplicate_of)),
         line => panic!("expected a delivery or an alias, found {line:?}"),
-    });
-    pairs.collect()
+    }
+}
+
+fn read_id_pairs(request: RequestBuilder) -> Vec<(String, Option<String>)> {
+    request.read_lines().map(to_id_pair).collect()
 }
 
 #[test]
@@ -113,14 +116,41 @@ fn failover_between_opposite_orders_yields_the_update_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U7")]
-fn known_issue_u7_node_that_lacks_the_seen_old_copy_repeats_the_update() {
+fn node_that_lacks_the_seen_copy_waits_for_it_and_repeats_nothing() {
     let mut network = Network::create(4, |_| {});
-    let [unseen, seen] = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
-    let node = &mut network.nodes[0];
-    write_deliveries(node, &[create_plain(&unseen)]);
-    node.start();
-    assert_eq!(node.resume(&create_checkpoint(&seen), "").read_ids(), [""; 0], "known issue U7");
+    let [unseen, seen] = [1, 2].map(|number| Incarnation::new(&network, 2, number).with_format_1().sign_text("closed"));
+    write_deliveries(&network.nodes[0], &[create_plain(&unseen)]);
+    for node in &network.nodes[1..] {
+        write_deliveries(node, &[create_plain(&seen), create_copy(&unseen, &seen)]);
+    }
+    network.nodes[0].start();
+    let lines = network.nodes[0].resume(&create_checkpoint(&seen), "follow=true&aliases=true").read_lines();
+    network.start_stopped_nodes();
+    let later_id = network.nodes[1].publish("later");
+    let pairs = lines.filter_map(|line| match line {
+        StreamLine::Heartbeat(_) => None,
+        line => Some(to_id_pair(line)),
+    });
+    assert_eq!(Vec::from_iter(pairs.take(2)), [(get_id(&unseen), Some(get_id(&seen))), (later_id, None)]);
+}
+
+#[test]
+fn node_that_does_not_get_the_seen_copy_answers_410_unless_the_client_accepts_that() {
+    for has_gap in [true, false] {
+        let mut network = Network::create(1, |_| {});
+        let [unseen, seen] = [1, 2].map(|number| Incarnation::new(&network, 0, number).sign_text("closed"));
+        write_deliveries(&network.nodes[0], &[create_plain(&unseen)]);
+        let gap = Gap { first_index: 0, last: seen.header().slot(), last_id: Some(seen.header().id()) };
+        append_records(&network.nodes[0], has_gap.then_some(Record::Gap(gap)));
+        network.start_stopped_nodes();
+        let resume = |query| network.nodes[0].resume(&create_checkpoint(&seen), query);
+        std::thread::scope(|scope| {
+            let accepted = resume("accept_gap=true");
+            scope.spawn(|| assert_eq!(accepted.read_ids(), [get_id(&unseen)]));
+            let lines = Vec::from_iter(resume("").read_lines());
+            assert!(matches!(&lines[..], [StreamLine::Error(problem)] if problem.status == 410), "{lines:?}");
+        });
+    }
 }
 
 #[test]
