@@ -150,6 +150,9 @@ pub struct Delivery {
     /// An earlier delivery with the same sender and idempotency key. A stream reports an identical copy as an alias.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub duplicate_of: Option<String>,
+    /// Set if a release up to 0.6.0 signed the message, and this node lacked the history that may hold another copy of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub possible_duplicate: bool,
     /// The cited ids that this node could not check. They are the sender's claim, and may name any message or none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unverified_links: Vec<String>,

@@ -396,6 +396,8 @@ pub struct DeliveryNotes {
     pub is_repeat: bool,
     /// The id of the first copy, for an original of message format 1 that repeats an earlier one.
     pub duplicate_of: Option<MessageId>,
+    /// It is an original of message format 1, and the history that may hold its first copy was pruned or skipped.
+    pub is_possible_duplicate: bool,
     /// Bit `i` is set if the id of link `i` could not be matched to a delivered message.
     pub unverified_links: u64,
     /// The result of [`derive_content_key`], for a first copy whose idempotency key an earlier update has too. Its
@@ -427,26 +429,38 @@ enum StoredKeyUse {
     Alias(MessageId),
     Reused(KeyHash),
     Repeat,
+    PossibleDuplicate,
 }
 
 impl From<StoredNotes> for DeliveryNotes {
     fn from(StoredNotes { delivered_at_micros, is_late, key_use, unverified_links }: StoredNotes) -> Self {
         let (duplicate_of, content_key) = match key_use {
-            StoredKeyUse::First | StoredKeyUse::Repeat => (None, None),
+            StoredKeyUse::First | StoredKeyUse::Repeat | StoredKeyUse::PossibleDuplicate => (None, None),
             StoredKeyUse::Alias(id) => (Some(id), None),
             StoredKeyUse::Reused(content_key) => (None, Some(content_key)),
         };
         let is_repeat = matches!(key_use, StoredKeyUse::Repeat);
-        Self { delivered_at_micros, is_late, is_repeat, duplicate_of, unverified_links, content_key }
+        let is_possible_duplicate = matches!(key_use, StoredKeyUse::PossibleDuplicate);
+        Self {
+            delivered_at_micros,
+            is_late,
+            is_repeat,
+            duplicate_of,
+            is_possible_duplicate,
+            unverified_links,
+            content_key,
+        }
     }
 }
 
 impl From<DeliveryNotes> for StoredNotes {
     fn from(notes: DeliveryNotes) -> Self {
-        let DeliveryNotes { delivered_at_micros, is_late, is_repeat, duplicate_of, unverified_links, content_key } =
-            notes;
+        let DeliveryNotes {
+            delivered_at_micros, is_late, is_repeat, duplicate_of, unverified_links, content_key, ..
+        } = notes;
         let key_use = duplicate_of.map(StoredKeyUse::Alias).or(content_key.map(StoredKeyUse::Reused));
         let key_use = is_repeat.then_some(StoredKeyUse::Repeat).or(key_use);
+        let key_use = key_use.or(notes.is_possible_duplicate.then_some(StoredKeyUse::PossibleDuplicate));
         Self { delivered_at_micros, is_late, key_use: key_use.unwrap_or(StoredKeyUse::First), unverified_links }
     }
 }

@@ -62,6 +62,11 @@ fn format_delivery(delivery: &Delivery) -> Result<String> {
     lines.extend(delivery.links.iter().map(|link| format!("  link: {link}")));
     lines.extend(delivery.unverified_links.iter().map(|link| format!("  unverified link: {link}")));
     lines.extend(delivery.duplicate_of.iter().map(|original| format!("  duplicate of: {original}")));
+    lines.extend(
+        delivery
+            .possible_duplicate
+            .then(|| "  possible duplicate: an earlier release may have signed it twice".to_owned()),
+    );
     lines.extend(delivery.late.then(|| "  late: delivered after newer messages of this sender".to_owned()));
     let text = lines.iter().map(|line| escape_line(line)).collect::<Vec<_>>().join("\n");
     Ok(text + &format_payload(delivery.payload.as_deref(), content_type)?)

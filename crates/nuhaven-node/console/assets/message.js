@@ -91,5 +91,6 @@ function listWarnings(delivery) {
   if (isDelayed(delivery)) warnings.push(`Delayed by ${formatDuration(delay)}: may be outdated`);
   if (delay < -MAX_DELAY_MS) warnings.push(`Clock error: arrived ${formatTime(delivered_at)}`);
   if (late) warnings.push("Out of order: this sender has newer messages");
+  if (delivery.possible_duplicate) warnings.push("Possible duplicate: may repeat an earlier message");
   return warnings;
 }

@@ -29,6 +29,7 @@ export interface Delivery extends Content, LastSeen {
   timestamp: string;
   late?: boolean;
   duplicate_of?: string;
+  possible_duplicate?: boolean;
   unverified_links?: string[];
 }
 

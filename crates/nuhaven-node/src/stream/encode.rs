@@ -74,6 +74,9 @@ impl DeliveryWriter {
         if let Some(id) = notes.duplicate_of {
             json.write_raw(r#","duplicate_of":"#).write_hex(&id.0);
         }
+        if notes.is_possible_duplicate {
+            json.write_raw(r#","possible_duplicate":true"#);
+        }
         if notes.unverified_links != 0 {
             json.write_raw(r#","unverified_links":"#).write_ids(select_links(true).map(|link| link.id));
         }

@@ -146,20 +146,28 @@ fn data_directory_of_release_0_2_0_opens_whole() {
 
 #[test]
 fn data_directory_of_release_0_3_0_opens_whole() {
-    // The filter omits the subject of the next test.
-    check_data_directory(&get_fixture("0.3.0"), "sender=node-0000", |_, _| {});
+    check_data_directory(&get_fixture("0.3.0"), |_, _| {});
 }
 
+/// Only the sender's saved key shows that the echoed message is a second copy.
 #[test]
-#[should_panic(expected = "known issue U71")]
-fn known_issue_u71_echoed_copy_of_a_pruned_update_of_an_earlier_release_is_a_second_record() {
+fn echoed_copy_of_a_pruned_update_is_dropped_or_else_marked() {
     let fixture = &get_fixture("0.3.0");
-    let mut network = load_network(fixture);
-    let roster = create_next_roster(&network, fixture);
-    network.nodes.iter().for_each(|node| fs::write(&node.config.roster_file, &roster).unwrap());
-    network.start_stopped_nodes();
-    network.nodes[0].wait_for_delivery(&network.nodes[1].publish("last"));
-    assert_eq!(read_messages(network.nodes[0].get("/v1/deliveries?sender=node-0001")), ["last"], "known issue U71");
+    for is_sender_wiped in [false, true] {
+        let mut network = load_network(fixture);
+        let roster = create_next_roster(&network, fixture);
+        network.nodes.iter().for_each(|node| fs::write(&node.config.roster_file, &roster).unwrap());
+        if is_sender_wiped {
+            network.nodes[1].file_system = Default::default();
+        }
+        network.start_stopped_nodes();
+        network.nodes[0].wait_for_delivery(&network.nodes[1].publish("last"));
+        let request = || network.nodes[0].get("/v1/deliveries?sender=node-0001");
+        let marks = request().read_deliveries().map(|record| record.possible_duplicate);
+        let records = Vec::from_iter(read_messages(request()).into_iter().zip(marks));
+        let expected = [("signed twice".to_owned(), true), ("last".to_owned(), false)];
+        assert_eq!(records, expected[usize::from(!is_sender_wiped)..]);
+    }
 }
 
 #[test]
@@ -179,13 +187,13 @@ fn data_directory_of_release_0_6_0_opens_whole() {
 
 fn check_data_directory_with_earlier_ids(fixture: &Path) {
     let earlier_ids: BTreeMap<String, String> = read_json(&fixture.join("earlier-ids.json"));
-    check_data_directory(fixture, "", |network, receipts| {
+    check_data_directory(fixture, |network, receipts| {
         assert_eq!(get_entry(&network.nodes[0], &earlier_ids["signed again"]).receipt, receipts["signed again"]);
     });
 }
 
 /// `check_release` gets the running nodes and the receipts, after the first start and after a restart.
-fn check_data_directory(fixture: &Path, filter: &str, check_release: impl Fn(&Network, &BTreeMap<String, Receipt>)) {
+fn check_data_directory(fixture: &Path, check_release: impl Fn(&Network, &BTreeMap<String, Receipt>)) {
     use MessageState::*;
     let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
     let LogEnd { cursor, checkpoint, .. } = read_json(&fixture.join("checkpoint.json"));
@@ -229,9 +237,9 @@ fn check_data_directory(fixture: &Path, filter: &str, check_release: impl Fn(&Ne
         assert_eq!(node.get(&format!("/v1/messages/{queued_id}")).expect_json::<Delivery>(200).links, [pending_id]);
         network.nodes[1].wait_for_delivery(&queued_id);
         let expected = ["after cursor", "pending", "queued"];
-        assert_eq!(read_messages(node.get(&format!("/v1/deliveries?after={cursor}&{filter}"))), expected);
+        assert_eq!(read_messages(node.get(&format!("/v1/deliveries?after={cursor}"))), expected);
         for node in &network.nodes {
-            assert_eq!(read_messages(node.resume(&checkpoint, filter)), expected);
+            assert_eq!(read_messages(node.resume(&checkpoint, "")), expected);
             assert_eq!(list_receipts(node), []);
         }
         check_release(&network, &receipts);

@@ -33,6 +33,8 @@ pub struct Delivery {
     pub is_late: bool,
     /// See [`History::poll_first_copy`].
     pub duplicate_of: Option<MessageId>,
+    /// See [`crate::storage::DeliveryNotes::is_possible_duplicate`].
+    pub is_possible_duplicate: bool,
     pub unverified_links: u64,
 }
 
@@ -151,7 +153,9 @@ impl Broadcast {
         let is_repeat = matches!(state, UpdateState::Recorded | UpdateState::Unretained);
         let duplicate_of =
             if header.is_format_1() && !is_repeat { ready!(history.poll_first_copy(header)) } else { None };
-        let is_late = !is_repeat && duplicate_of.is_none() && self.record_order(header);
+        let is_record = !is_repeat && duplicate_of.is_none();
+        let is_late = is_record && self.record_order(header);
+        let is_possible_duplicate = is_record && header.is_format_1() && self.lacks_other_chain(origin.slot, history);
         let mut gaps = Vec::new();
         for cited in iter_citations(header).filter(|_| !is_repeat) {
             let first_index = self.recorded.get_end(cited.slot);
@@ -169,8 +173,15 @@ impl Broadcast {
             is_second_id: state == UpdateState::Contradicted,
             is_late,
             duplicate_of,
+            is_possible_duplicate,
             unverified_links,
         })
+    }
+
+    /// Returns whether a slot of the sender of `origin` is pruned or inside a gap, outside the chain of `origin`.
+    fn lacks_other_chain(&self, origin: Slot, history: &mut impl History) -> bool {
+        let mut chains = self.frontier.chains_of(origin.sender).map(|chain| chain.last.chain());
+        chains.any(|chain| chain != origin.chain() && history.is_pruned(chain))
     }
 
     /// Returns whether the new record of `header` is below a recorded `origin_seq`. A later chain of message format 1 may only

@@ -186,7 +186,7 @@ impl Engine {
     }
 
     fn append_delivery(&mut self, delivery: Delivery) {
-        let Delivery { header, gaps, is_repeat, is_second_id, is_late, duplicate_of, unverified_links } = delivery;
+        let Delivery { header, gaps, is_repeat, is_second_id, is_late, duplicate_of, unverified_links, .. } = delivery;
         gaps.into_iter().for_each(|gap| self.append_update_gap(gap));
         if is_second_id {
             self.lookups.record_second_id(header.origin());
@@ -200,6 +200,7 @@ impl Engine {
             is_late,
             is_repeat,
             duplicate_of,
+            is_possible_duplicate: delivery.is_possible_duplicate,
             unverified_links,
             content_key: None,
         };

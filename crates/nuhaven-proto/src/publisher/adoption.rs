@@ -23,18 +23,18 @@ struct Suffix {
 }
 
 impl Publisher {
+    /// Returns the last update that is recorded and not given up, or else stable.
+    pub(super) fn find_tip_floor(&self, context: &Context<'_>) -> Option<MessageRef> {
+        let mut chains = context.recorded.get_chains(self.member_id).iter().rev();
+        let last_recorded = chains.find_map(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
+        last_recorded.filter(|last| Some(last.slot.seq) > self.state.abandoned_through).max(self.state.base.update)
+    }
+
     /// Returns the update that the new term must continue: that of the highest proposal, or a later recorded one.
     ///
     /// A recorded update is decided, so it and the highest proposal are ancestor and descendant in either order.
     pub fn choose_tip(&self, context: &Context<'_>, reported: Option<Proposal>) -> Option<MessageRef> {
-        let last_recorded = context
-            .recorded
-            .get_chains(self.member_id)
-            .iter()
-            .rev()
-            .find_map(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
-        let floor =
-            last_recorded.filter(|last| Some(last.slot.seq) > self.state.abandoned_through).max(self.state.base.update);
+        let floor = self.find_tip_floor(context);
         let is_held = |update: MessageRef| self.find_signed(update).is_some() || is_recorded(context.recorded, update);
         let own =
             self.state.proposal.map(|own| Proposal { update: own.update.filter(|&update| is_held(update)), ..own });

@@ -6,10 +6,10 @@ use super::api::{FailureCause, ImportedUpdate, PublishError};
 use super::keys::find_first_copy;
 use super::outbox::{Body, Outbox, Update};
 use super::requests::split_request;
-use super::{Context, Publisher};
+use super::{Context, Publisher, is_recorded};
 use crate::durability::Log;
 use crate::frontier::Frontier;
-use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
+use crate::message::{Header, MAX_COPY_OFFSET_MICROS, Message};
 use crate::storage::{Origin, Record, Recovered, SavedKey, derive_replacement_key, to_displaced_reference};
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
@@ -35,6 +35,25 @@ impl Publisher {
             self.outbox.copy_payload(context.log, number);
         }
         context.log.request_sync()
+    }
+
+    /// Returns `tip` without the second copies of recorded updates that end it. `fetched` descends from `tip`.
+    ///
+    /// Such a copy adds nothing to the history, even if it is decided.
+    pub(super) fn skip_second_copies(
+        &self,
+        context: &mut Context<'_>,
+        tip: Option<MessageRef>,
+        fetched: &[Message],
+    ) -> Option<MessageRef> {
+        let is_second_copy = |header: &&Header| {
+            header.is_format_1()
+                && find_first_copy(context.log, header).is_some_and(|first| is_recorded(context.recorded, first))
+        };
+        match fetched.iter().map(Message::header).take_while(is_second_copy).last() {
+            Some(copy) => copy.prior().max(self.find_tip_floor(context)),
+            None => tip,
+        }
     }
 
     /// Returns the pending or retained update that had the id `old_id` before a release up to 0.6.0 signed it again.
@@ -82,7 +101,14 @@ pub fn import_updates(
     references.sort_unstable();
     references.dedup();
     let last_outdated = find_last_outdated(member_id, frontier, recovered);
-    let prev_ids = BTreeSet::from_iter(headers.values().filter_map(|header| Some(header.prev()?.id)));
+    // A member that has pruned the first copy would record the second too. A successor needs it all the same.
+    let (mut prev_ids, mut first_copies) = (BTreeSet::new(), BTreeMap::new());
+    for header in headers.values().rev() {
+        match find_first_copy(log, header).filter(|_| !prev_ids.contains(&header.id())) {
+            Some(first) => _ = first_copies.insert(header.id(), first),
+            None => prev_ids.extend(header.prev().map(|prev| prev.id)),
+        }
+    }
     // Those releases signed an update again, and its last copy belongs to the chain that they were sending.
     let last_copies = BTreeMap::from_iter(headers.values().map(|&header| (header.key_hash(), header)));
     for reference in references {
@@ -91,8 +117,7 @@ pub fn import_updates(
         let body = match headers.get(&reference) {
             Some(header) if is_replaced(header, last_copies[&header.key_hash()]) => continue,
             Some(&header) => {
-                // A member that has pruned the first copy would record this one too. A successor needs it all the same.
-                if let Some(first) = find_first_copy(log, header).filter(|_| !prev_ids.contains(&reference.id)) {
+                if let Some(&first) = first_copies.get(&reference.id) {
                     log.append(Record::SavedKey(SavedKey::from_replacement(reference.id, first)));
                     continue;
                 }

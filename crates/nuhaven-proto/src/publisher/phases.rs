@@ -249,8 +249,9 @@ impl Publisher {
     }
 
     /// Ends the `Prepare`. See [`Self::adopt_tip`].
-    pub fn finish_prepare(&mut self, context: &mut Context<'_>, mut tip: Option<MessageRef>, fetched: Vec<Message>) {
+    pub fn finish_prepare(&mut self, context: &mut Context<'_>, tip: Option<MessageRef>, fetched: Vec<Message>) {
         let (Phase::Preparing { lost_id, .. }, Some(prepare)) = (self.phase, self.state.prepare) else { return };
+        let mut tip = self.skip_second_copies(context, tip, &fetched);
         // The keys of a restored directory can be judged from here on.
         self.tip = Some(tip);
         match lost_id {

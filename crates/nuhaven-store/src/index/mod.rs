@@ -114,6 +114,7 @@ impl CompactEntry {
                         is_late: false,
                         is_repeat: false,
                         duplicate_of: None,
+                        is_possible_duplicate: false,
                         unverified_links: 0,
                         content_key: None,
                     },

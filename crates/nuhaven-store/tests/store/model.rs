@@ -258,6 +258,7 @@ impl Model {
                     is_late: rng.random(),
                     is_repeat,
                     duplicate_of: is_alias.then(|| MessageId(rng.random())),
+                    is_possible_duplicate: message.header().is_format_1() && !is_repeat && !is_alias,
                     unverified_links: rng.random(),
                     content_key: None,
                 };
