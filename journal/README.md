@@ -54,6 +54,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [api-timings](api-timings.md) | Delivery streams |
 | [api-limits](api-limits.md) | Limits that one client cannot exhaust |
 | [one-outbox-node](one-outbox-node.md) | What a publish waits for, and the import of the old outbox |
+| [old-copies-and-damage](old-copies-and-damage.md) | What a node can know about copies of earlier releases, ids in stability queries, and damaged outbox payloads |
 | [checkpoint-marks](checkpoint-marks.md) | Checkpoints compare `origin_seq`, and a mark replaces old entries |
 | [subscriber-reports-gaps](subscriber-reports-gaps.md) | Why subscribers search no other node |
 | [deployment-faults](deployment-faults.md) | Defaults, reloads and limits outside the engine |

@@ -36,4 +36,4 @@ that record the same updates from different slots. `released_and_current_clients
 The stream is a state machine that returns the reads that it needs. The HTTP driver shares them and moves them off its thread, and the simulator runs them inline.
 
 **Old copies.** The first version compared no copy of release 0.6.0 or earlier with a checkpoint. A regression test showed a repeat after a failover between two nodes that store them in opposite orders.
-A stream now reads the stored aliases once, at its start, and only if the client lacks a message of format 1. It no longer waits for a copy that the node lacks, or rewrites citations, so those cases of U7 remain for old history.
+A stream now reads the stored aliases once, at its start, and only if the client lacks a message of format 1. It no longer waits for a copy that the node lacks, or rewrites citations, so those cases of U7 remained for old history. [old-copies-and-damage](old-copies-and-damage.md) has what became of them.

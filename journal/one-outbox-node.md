@@ -61,6 +61,6 @@ The first run of the converted tests against the new engine failed 36 of 107. Mo
 
 A fault schedule found one more: after a clock step, a fetched key looked expired, and a retry with `first_attempt` became a second update. Such a retry now gets `outcome_unknown`.
 
-One old case stays (U71). A second copy in format 1 that its sender has echoed may be decided, so the fence carries it, and a node that has pruned the first copy records it. The import drops only a copy without votes.
+One old case stayed ([U71](old-copies-and-damage.md)). A second copy in format 1 that its sender has echoed may be decided, so the fence carries it, and a node that has pruned the first copy records it. The import drops only a copy without votes.
 
 The test that fails or crashes each file operation in an update's life takes 74 to 77 runs per fault, and passed without a change to the engine. It is stricter than before: every message id must now survive the restore.
