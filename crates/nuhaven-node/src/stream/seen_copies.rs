@@ -2,7 +2,7 @@
 //!
 //! A checkpoint names slots and no content, so the node can compare only the copies that it has delivered itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use nuhaven_proto::message::Header;
 use nuhaven_proto::types::{MemberId, MessageId, Slot};
@@ -18,8 +18,8 @@ pub struct SeenCopies {
     /// By slot, the unseen records whose alias the client has, because its last node had them in the opposite order. Each
     /// has its header and the id of that alias.
     aliases: BTreeMap<Slot, (Header, MessageId)>,
-    /// The checkpoint's entries of format 1 that this node has yet to record.
-    awaited_slots: BTreeSet<Slot>,
+    /// By sender, one of the checkpoint's entries of format 1 that this node has yet to record.
+    awaited_slots: BTreeMap<MemberId, Slot>,
     /// By sender, a seen slot that this node will not get, and the position from which records carry their own mark for that.
     missing_slots: BTreeMap<MemberId, (Slot, u64)>,
     accept_gap: bool,
@@ -28,17 +28,16 @@ pub struct SeenCopies {
 impl SeenCopies {
     /// Compares the entries after `start`. It reads from the disk.
     pub fn new(reader: &Reader, start: Cursor, seen: &SeenSet, accept_gap: bool) -> Result<Self, ReadError> {
-        let slots = Vec::from_iter(seen.list_slots().into_iter().filter(|&slot| is_format_1(slot)));
-        let mut copies = Self { awaited_slots: list_unrecorded(reader, &slots), accept_gap, ..Self::default() };
+        let mut copies = Self { awaited_slots: list_unrecorded(reader, seen), accept_gap, ..Self::default() };
         copies.compare_entries(reader, start, seen)?;
         Ok(copies)
     }
 
     pub fn get_memory_size(&self) -> usize {
-        (self.awaited_slots.len() + 2 * self.missing_slots.len()) * size_of::<Slot>()
+        (self.awaited_slots.len() + self.missing_slots.len()) * size_of::<(MemberId, Slot, u64)>()
     }
 
-    /// Compares again if an awaited slot has arrived, and stops waiting for those of `expired_sender`. It reads from the disk.
+    /// Compares again if a sender's awaited slots have arrived, and stops waiting for those of `expired_sender`. It reads from the disk.
     pub fn update_awaited_slots(
         &mut self,
         reader: &Reader,
@@ -46,20 +45,24 @@ impl SeenCopies {
         seen: &SeenSet,
         expired_sender: Option<MemberId>,
     ) -> Result<(), ReadError> {
-        let unrecorded = list_unrecorded(reader, &Vec::from_iter(self.awaited_slots.iter().copied()));
-        if unrecorded != self.awaited_slots {
-            self.compare_entries(reader, start, seen)?;
-            self.awaited_slots = unrecorded;
+        if self.awaited_slots.is_empty() {
+            return Ok(());
         }
-        let expired = self.awaited_slots.extract_if(.., |slot| Some(slot.sender) == expired_sender);
+        let mut unrecorded = list_unrecorded(reader, seen);
+        unrecorded.retain(|sender, _| self.awaited_slots.contains_key(sender));
+        if unrecorded.len() < self.awaited_slots.len() {
+            self.compare_entries(reader, start, seen)?;
+        }
+        let expired = expired_sender.and_then(|sender| unrecorded.remove(&sender));
         self.missing_slots.extend(expired.map(|slot| (slot.sender, (slot, u64::MAX))));
+        self.awaited_slots = unrecorded;
         Ok(())
     }
 
     /// Returns whether the unseen `record` may be a copy of an update that the client has and this node lacks.
     pub fn is_uncertain(&self, record: &Record) -> bool {
-        let mut awaited_slots = self.awaited_slots.range(Slot::range_of(record.slots.last.sender));
-        may_be_copy(record) && awaited_slots.next().is_some() || self.find_missing_slot(record).is_some()
+        may_be_copy(record) && self.awaited_slots.contains_key(&record.slots.last.sender)
+            || self.find_missing_slot(record).is_some()
     }
 
     /// Returns the seen slot for which `record` stays uncertain, unless the client accepts that.
@@ -105,12 +108,13 @@ fn may_be_copy(record: &Record) -> bool {
     !record.is_gap && is_format_1(record.slots.last)
 }
 
-/// `slots` must be sorted.
-fn list_unrecorded(reader: &Reader, slots: &[Slot]) -> BTreeSet<Slot> {
-    let groups = slots.chunk_by(|first, second| first.sender == second.sender);
-    let unrecorded = groups.flat_map(|slots| {
+/// Returns for each sender the first entry of format 1 in `seen` that the log has not recorded.
+fn list_unrecorded(reader: &Reader, seen: &SeenSet) -> BTreeMap<MemberId, Slot> {
+    let slots = Vec::from_iter(seen.list_slots().into_iter().filter(|&slot| is_format_1(slot)));
+    let find_unrecorded = |slots: &[Slot]| {
         let chains = Chains::read(reader, slots[0].sender);
-        slots.iter().copied().filter(move |&slot| chains.find(slot).is_none_or(|chain| chain.last < slot))
-    });
-    unrecorded.collect()
+        let slot = *slots.iter().find(|&&slot| chains.find(slot).is_none_or(|chain| chain.last < slot))?;
+        Some((slot.sender, slot))
+    };
+    slots.chunk_by(|first, second| first.sender == second.sender).filter_map(find_unrecorded).collect()
 }
