@@ -347,3 +347,49 @@ The calculated memory total is stronger, with 505 MB instead of 1.1 GB. It omits
 
 d180ca6 repairs the first five rows, and requires that the engine reads no file in the four flood, link and catch-up tests. The product passed these assertions unchanged.
 Each of the five mutations, applied to 862c801, failed 2 to 16 of the rule and link tests. The script itself was not run to its end. The checker wrote d180ca6 and the recorder's fix.
+
+## One-member changes on 20 nodes, at eb39fb9
+
+```sh
+python3 tools/promise-check local --binary target/release/nuhaven --record /dev/shm/record --nodes 20 --joining-nodes 9 --rate 500 \
+    --duration 420 --max-payload-size 1024 --fault-interval 8 --fault-kinds add kill remove partition rotate wipe
+```
+
+An earlier run with `--fault-interval 3.5` exceeded precondition 1. These two stayed inside all four. The data directories were on tmpfs, so they test neither fsync nor disk speed.
+Other jobs saturated the 32 cores. The second run repeats the first in order to sample the scheduler's statistics and the metrics of each node that catches up. Both **fail the time limits**.
+
+| Run | Load average | Updates | Roster changes, kills, partitions, wipes | Longest totality time | p99 | Violations |
+|---|---|---|---|---|---|---|
+| 1 | 19 to 153 | 133,252 | 21, 7, 7, 6 | 197 s | 76 s | 1,180,087 `totality_time`, 149 `latency`, 63 `liveness` |
+| 2 | 50 to 120 | 198,098 | 21, 7, 7, 7 | 22.6 s | 2.56 s | 981,228 `totality_time`, 72 `latency` |
+
+No update was lost, repeated or out of order, and none had a second id or `origin_seq`, an alias, a gap or `late`. Half were replies. The clients reached 317 and 472 of the 500 updates/s.
+The `liveness` violations that the oracle printed are requests that a wiped node refused while it recovered, until their clients gave up 20 s after the end.
+
+24,836 and 12,105 records were renumbered. In the one log per run that I read, all were signed around a key rotation, by any sender: at this size a rotation is a [steep step](../docs/bounds.md).
+Kills, wipes, additions and removals renumbered nothing there. The runs had no quota change.
+
+### Why the time limits fail
+
+In run 2, the 13 first members that were never wiped had every update within 3.8 s, kills and partitions included. A wiped or new node must fetch the whole history, and **its engine thread is the limit**:
+the times for which that thread ran and waited for a core add up to about the whole recovery. The times are from the first sample after it.
+
+| Messages | Recovery, s | Engine running, s | Waiting for a core, s | Engine, µs per message | Process, µs per message | Pull timeouts | Vote queries |
+|---|---|---|---|---|---|---|---|
+| 36,489 | 27.0 | 2.6 | 25.9 | 69 | 108 | 5,751 | 26,209 |
+| 87,880 | 4.6 | 2.5 | 2.4 | 28 | 50 | 0 | 2,652 |
+| 147,998 | 19.8 | 8.1 | 11.2 | 54 | 79 | 287 | 16,969 |
+| 171,580 | 5.7 | 4.6 | 0.5 | 27 | 41 | 1 | 9,345 |
+| 173,022 | 9.0 | 5.0 | 1.3 | 28 | 46 | 0 | 19,276 |
+| 197,782 | 21.4 | 11.3 | 6.3 | 57 | 85 | 0 | 35,171 |
+
+- Most of the delay is the wait for a core. At first I suspected a limit in the pull window, because run 1 fell from 22,700 to 1,400 messages/s between two recoveries. The machine had become saturated in that minute.
+- A free core would not be enough. At the best cost, 27 µs, 5 s cover 185,000 messages, and the history only grows.
+- The slower recoveries cost twice as much per message and send more vote queries. In the last three rows, 0.6 to 3.8 s are neither running nor waiting. Neither effect was profiled.
+- A recovering node signs nothing, so its queued updates miss the 7 s of `latency`.
+
+### A timeout in `checkpoints_of_open_streams_have_a_total_bound`
+
+The test once waited over 8 s for a response on a loaded machine. Each of its requests has 200,000 entries, and takes about 0.25 s of CPU in a debug build, mostly for JSON and B-tree insertions.
+Each open stream also looks up all its undelivered entries at every heartbeat, with one lock acquisition each, on the four threads that serve new requests. That cost does not fall when CPU is scarce.
+On a core shared with 12 busy loops, the test passed in 107 s instead of 14, and those lookups grew from about 7% to about 25% of the profile. The timeout itself was not reproduced, and nothing was changed.
