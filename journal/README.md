@@ -25,6 +25,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [slow-disks](slow-disks.md) | A lookup thread for old history |
 | [lagging-versions](lagging-versions.md) | Memory of undecided versions |
 | [memory-pools](memory-pools.md) | Pools for unbound votes and large headers |
+| [memory-budget](memory-budget.md) | Fitting the sum of all limits into 512 MB |
 | [roster-transfer](roster-transfer.md) | Roster format and transfer |
 | [roster-forks](roster-forks.md) | Detecting and ending a fork |
 | [cross-roster-bounds](cross-roster-bounds.md) | A second calculation of the bounds across rosters |

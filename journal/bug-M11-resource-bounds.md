@@ -22,5 +22,6 @@ The log stored each roster version whole: [roster-transfer](roster-transfer.md#r
 
 The limits of unbound votes per voter summed to 160 MB, and claims in active chains had none: [memory-pools](memory-pools.md).
 
-**Open.** Each structure has a bound, but their [sum](../docs/performance.md#memory) exceeds 512 MB. Full windows and pools take 469 MB, and 578 MB with full transport buffers
-(`known_issue_m11_full_windows_claim_limits_and_transport_exceed_512_mb`).
+Each structure then had a bound, but their sum was 750 MB, and 578 MB were measured: [memory-budget](memory-budget.md).
+
+**Open.** Undecided messages with a ready vote accumulate over roster versions (`known_issue_m11_messages_with_ready_votes_accumulate_over_roster_versions`).

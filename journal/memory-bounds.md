@@ -168,7 +168,7 @@ and 30 with a burst of 10,000 messages/s. One had 50 real processes with mixed f
 
 ## Sum of all limits
 
-This sum is of an earlier engine. The [current one](../docs/performance.md#memory) is higher.
+This sum is of an earlier engine. [Bounds](../docs/bounds.md#memory) has the current one.
 
 For 3,000 members with default quotas. Calculated, except for the abandoned votes. It omits the allocator's overhead, clients' buffers, the outbox, and up to 45 MB of entries during a catch-up.
 The overhead is not small: one catch-up with huge pages had 85 MB resident for 30 MB of live allocations. No run has combined all attacks.

@@ -37,7 +37,7 @@ The CPU time of evictions under attack was not measured.
 
 ## Result
 
-The figures and the sum of all limits are in [performance](../docs/performance.md#memory). The run that took 590 MB now takes 468 MB. The changes were not measured separately at full size.
+The sum of all limits was then 750 MB; [memory-budget](memory-budget.md) lowered it. The run that took 590 MB now takes 468 MB. The changes were not measured separately at full size.
 With chains of 60 messages, the pools together lower the peak from 327 to 237 MB (one run each).
 
 With a real endpoint whose buffers are full, the peak is 549 to 578 MB, so **the target is still missed**. The endpoint alone adds 125 to 131 MB in three runs, where its limits sum to 119.

@@ -10,6 +10,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::allocator::read_resident_bytes;
 use crate::api::Api;
 use crate::driver::Snapshot;
 
@@ -164,9 +165,7 @@ fn register_storage(registry: &mut Registry, api: &Api) {
 fn register_process(registry: &mut Registry) {
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     registry.register("cpu_seconds", "User and system CPU time", ConstCounter::new(cpu_time.as_secs_f64()));
-    let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    if let Some(page_count) = statm.split(' ').nth(1).and_then(|field| field.parse::<u64>().ok()) {
-        let size = page_count * rustix::param::page_size() as u64;
+    if let Some(size) = read_resident_bytes() {
         register_gauges(registry, &[("resident_memory_bytes", "Resident memory", size)]);
     }
 }

@@ -21,14 +21,16 @@ const MAX_LONG_TAG_SAMPLE_SIZE: u16 = 200;
 /// The probability that, in one equivocator's chain, any node miscounts more votes than its margin.
 const MAX_MISCOUNT_PROBABILITY: f64 = 1e-12;
 
-/// What a fifth of the members can store at a node: 10 GiB of disk, and about 120 MB of memory.
+/// The sum of the default windows of a fifth of the members.
 const COALITION_WINDOW: Window = Window { message_count: 600 * 1024, byte_count: 10 << 30 };
 /// What the hubs among that fifth can store in addition, in messages.
-const COALITION_BURST_COUNT: u64 = 325_000;
+const COALITION_BURST_COUNT: u64 = 165_000;
 const MIN_WINDOW: Window = Window { message_count: 1024, byte_count: 16 << 20 };
 const MAX_WINDOW: Window = Window { message_count: 65_536, byte_count: 256 << 20 };
 /// The first message of a chain takes this fraction of a window's message count, which bounds a key's open chains.
 const CHAINS_PER_WINDOW: u64 = 16;
+/// A node with more open versions than one key can cause gives each key only [`Window::to_guaranteed`].
+pub const MAX_VERSIONS_WITH_FULL_WINDOWS: usize = MAX_WINDOW.message_count as usize;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -95,10 +97,20 @@ impl Window {
         default_count + COALITION_BURST_COUNT / (hub_count as u64).clamp(1, get_coalition_size(roster.members.len()))
     }
 
-    /// Returns whether `usage`, in which `chain_count` messages open a chain, is below `1 / divisor` of this window.
-    pub fn has_room(self, usage: Self, chain_count: u64, divisor: u64) -> bool {
-        let message_count = usage.message_count + chain_count * self.message_count / CHAINS_PER_WINDOW;
-        message_count < self.message_count / divisor && usage.byte_count < self.byte_count / divisor
+    /// Returns the part of this window that no other key can take: the half that a sender uses, the charge for that chain
+    /// once it is abandoned, and as much again for the next chain.
+    pub fn to_guaranteed(self) -> Self {
+        Self { message_count: self.message_count / 2 + self.compute_chain_charge(2), ..self }
+    }
+
+    /// Returns the number of messages that `chain_count` further open chains count as.
+    pub fn compute_chain_charge(self, chain_count: u64) -> u64 {
+        chain_count * self.message_count / CHAINS_PER_WINDOW
+    }
+
+    /// Returns whether `usage` and `extra_count` further messages are below `1 / divisor` of this window.
+    pub fn has_room(self, usage: Self, extra_count: u64, divisor: u64) -> bool {
+        usage.message_count + extra_count < self.message_count / divisor && usage.byte_count < self.byte_count / divisor
     }
 
     pub fn add_message(&mut self, size: usize) {
@@ -195,6 +207,7 @@ mod tests {
     fn coalition_fills_half_of_the_default_retention() {
         let window = Window::for_member(3000, &Quota::DEFAULT);
         assert_eq!((window.message_count, window.byte_count >> 20), (1024, 17));
-        assert!(window.has_room(Window::default(), 15, 1) && !window.has_room(Window::default(), 16, 1));
+        let has_room = |chain_count| window.has_room(Window::default(), window.compute_chain_charge(chain_count), 1);
+        assert!(has_room(15) && !has_room(16));
     }
 }

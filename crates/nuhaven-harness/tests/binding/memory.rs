@@ -4,8 +4,10 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use nuhaven_harness::scenario::Scenario;
+use nuhaven_node::allocator::AllocatorSwitch;
 use nuhaven_proto::engine::{NodeState, Protocol};
 use nuhaven_proto::message::Draft;
 use nuhaven_proto::roster::{Budget, Quota};
@@ -20,14 +22,19 @@ use super::node::{COMMITTED, DELIVERED, ECHOED, FEEDBACK_THRESHOLD, Node};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const MAX_RESIDENT_BYTES: u64 = 512_000_000;
+/// What remains of 512 MB without the rows of `docs/bounds.md` that these tests do not fill.
+const MAX_RESIDENT_BYTES: u64 = 512_000_000 - UNFILLED_BYTES;
+/// The payload layer, peers' requests, most of the store's indexes, the sessions' loss repair, and the fence.
+const UNFILLED_BYTES: u64 = (40 + 30 + 34 + 8 + 5) * 1_000_000;
 /// The limits of the transport sum to 119 MB, to which the allocator adds.
 const MAX_TRANSPORT_BYTES: u64 = 150_000_000;
 const HOSTILE_SENDERS: Range<u16> = 2400..3000;
 const HOSTILE_VOTER_COUNT: usize = 100;
 const SAMPLE_SIZE: usize = 512;
-/// All hostile senders are hubs, whose echo window is then 1,565.
-const CHAIN_LENGTH: u32 = 1550;
+/// All hostile senders are hubs, whose echo window is then 1,299, of which this is guaranteed.
+const CHAIN_LENGTH: u32 = 811;
+/// The senders offer this many messages beyond it, which the node must refuse.
+const EXCESS_COUNT: u32 = 30;
 /// Up to this many messages of each sender are delivered, one every 3 s, so that no chain is idle.
 const DELIVERED_COUNT: u32 = 100;
 
@@ -49,7 +56,7 @@ const ATTACK: Attack = Attack {
     link_count: 0,
     echo_count: HOSTILE_VOTER_COUNT,
     is_sent: |_| true,
-    fills_transport: false,
+    fills_transport: true,
 };
 
 fn send_votes(node: &mut Node, ranks: Range<usize>, references: &[MessageRef], votes: Votes) {
@@ -111,8 +118,10 @@ fn assert_memory_bound(Attack { chain_length, link_count, echo_count, is_sent, f
     node.sign_edited(None, |draft| template = draft.clone());
     let (mut delivered_count, mut sent_count) = (0, 0);
     let messages_per_step: u16 = if link_count <= 16 { 200 } else { 75 };
+    let mut allocator = AllocatorSwitch::default();
     let period = u32::from(messages_per_step / 4);
-    for index in 0..chain_length + chain_length / period {
+    for index in 0..chain_length + chain_length / period + EXCESS_COUNT * (chain_length / CHAIN_LENGTH) {
+        allocator.record_load(Duration::ZERO, 0, false);
         let links = prefixes.first().map_or(Vec::new(), |first| first[..link_count].to_vec());
         let mut references = Vec::new();
         for (rank, (sender, key)) in HOSTILE_SENDERS.map(MemberId).zip(&keys).enumerate() {
@@ -143,13 +152,20 @@ fn assert_memory_bound(Attack { chain_length, link_count, echo_count, is_sent, f
     let peak_bytes = read_peak_bytes();
     println!("sent_count {sent_count}, version_count {version_count}, peak_bytes {peak_bytes}");
     assert_eq!(delivery_count, delivered_count * HOSTILE_SENDERS.len(), "precondition: every chain advances");
-    assert!(version_count + delivery_count >= sent_count * 99 / 100, "precondition: the node stores the messages");
+    let max_count = CHAIN_LENGTH as usize * HOSTILE_SENDERS.len();
+    assert!(
+        version_count >= max_count.min(sent_count - delivery_count) * 99 / 100,
+        "precondition: the windows are full"
+    );
+    assert!(version_count <= max_count * 101 / 100, "version_count {version_count} exceeds {max_count}");
     // A new process has none of the pages that the allocator retains.
     drop((node, endpoint));
     mimalloc::collect(true);
+    allocator.record_load(Duration::ZERO, 0, false);
     let mut node = start_node(directory.path());
     node.run_steps(200);
     let _endpoint = fills_transport.then(|| create_full_endpoint(&node, HOSTILE_SENDERS));
+    allocator.record_load(Duration::ZERO, 0, false);
     fill_claim_limits(&mut node);
     let peak_bytes = read_peak_bytes();
     println!("peak_bytes {peak_bytes} after a restart");
@@ -161,7 +177,7 @@ fn assert_memory_bound(Attack { chain_length, link_count, echo_count, is_sent, f
 rusty_fork_test! {
     #[test]
     fn full_claim_limits_and_short_chains_stay_within_their_part_of_512_mb() {
-        assert_memory_bound(Attack { chain_length: 60, link_count: 64, ..ATTACK });
+        assert_memory_bound(Attack { chain_length: 60, link_count: 64, fills_transport: false, ..ATTACK });
     }
 
     #[test]
@@ -192,33 +208,25 @@ fn sample_is_queried_for_a_stalled_slot_whose_votes_may_have_been_evicted() {
 }
 
 #[test]
-#[ignore = "signs and verifies 950,000 messages"]
+#[ignore = "signs and verifies 520,000 messages"]
 fn full_windows_of_advancing_chains_stay_within_512_mb() {
     assert_memory_bound(ATTACK);
 }
 
 #[test]
-#[ignore = "signs and verifies 950,000 messages"]
+#[ignore = "signs and verifies 520,000 messages"]
 fn full_windows_of_messages_with_links_stay_within_512_mb() {
     assert_memory_bound(Attack { link_count: 64, echo_count: FEEDBACK_THRESHOLD, ..ATTACK });
 }
 
 #[test]
-#[ignore = "signs and verifies 950,000 messages"]
+#[ignore = "signs and verifies 520,000 messages"]
 fn full_windows_that_get_no_echo_stay_within_512_mb() {
     assert_memory_bound(Attack { link_count: 16, is_sent: |index| index != DELIVERED_COUNT, ..ATTACK });
 }
 
 #[test]
-#[ignore = "signs 950,000 messages"]
+#[ignore = "signs 520,000 messages"]
 fn advancing_chains_with_holes_stay_within_512_mb() {
     assert_memory_bound(Attack { is_sent: |index| index % 2 == 1, ..ATTACK });
-}
-
-#[test]
-#[ignore = "signs and verifies 950,000 messages"]
-#[should_panic(expected = "exceeds 512000000")]
-fn known_issue_m11_full_windows_claim_limits_and_transport_exceed_512_mb() {
-    let is_sent = |index| index != DELIVERED_COUNT;
-    assert_memory_bound(Attack { link_count: 16, is_sent, fills_transport: true, ..ATTACK });
 }

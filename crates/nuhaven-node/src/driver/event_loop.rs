@@ -11,10 +11,10 @@ use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
-use super::huge_pages::HugePageSwitch;
 use super::problems::{self, ProblemLog};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
 use super::{Clock, Job, MAX_FINISHED_LOOKUPS, STALL_TIMEOUT, Shared};
+use crate::allocator::AllocatorSwitch;
 use crate::publishing::{PublishOutcome, PublishRequests};
 
 /// Keeps a burst of client requests from delaying peer traffic.
@@ -33,7 +33,7 @@ pub struct EventLoop {
     output: Output,
     publish_requests: PublishRequests<oneshot::Sender<PublishOutcome>>,
     read_interval: ReadInterval,
-    huge_pages: HugePageSwitch,
+    allocator: AllocatorSwitch,
     problem_log: ProblemLog,
     next_heartbeat_refresh: Duration,
     /// Set at the end of the recovery.
@@ -85,7 +85,7 @@ impl EventLoop {
             output: Output::default(),
             publish_requests: PublishRequests::default(),
             read_interval: ReadInterval::default(),
-            huge_pages: HugePageSwitch::default(),
+            allocator: AllocatorSwitch::default(),
             problem_log: ProblemLog::default(),
             next_heartbeat_refresh: Duration::ZERO,
             fence_deadline: None,
@@ -255,7 +255,7 @@ impl EventLoop {
         let Snapshot { engine: status, problems, .. } = self.shared.health.lock().get_snapshot(self.now.monotonic);
         self.problem_log.record_changes(self.now.monotonic, problems, status.is_throttled);
         let is_overloaded = state == NodeState::Ready && self.engine().is_overloaded();
-        self.huge_pages.record_load(self.now.monotonic, status.backlog_messages, is_overloaded);
+        self.allocator.record_load(self.now.monotonic, status.backlog_messages, is_overloaded);
     }
 
     fn exchange_fork_notices(&mut self) {

@@ -3,7 +3,6 @@
 mod event_loop;
 mod file_pool;
 mod health;
-mod huge_pages;
 mod problems;
 mod wake_limiter;
 

@@ -4,7 +4,7 @@ use std::task::{Poll, ready};
 
 use super::chain::Chain;
 use super::{Broadcast, EvidenceSet};
-use crate::config::Window;
+use crate::config::{MAX_VERSIONS_WITH_FULL_WINDOWS, Window};
 use crate::flow::Rate;
 use crate::history::History;
 use crate::message::Header;
@@ -104,7 +104,9 @@ impl Broadcast {
             usage.byte_count += chain.window_usage.byte_count;
             other_chain_count += u64::from(chain.first != slot.chain() && chain.window_usage.message_count > 0);
         }
-        self.get_window(slot.sender).has_room(usage, other_chain_count, 1)
+        let window = self.get_window(slot.sender);
+        let limit = if self.version_count > MAX_VERSIONS_WITH_FULL_WINDOWS { window.to_guaranteed() } else { window };
+        limit.has_room(usage, window.compute_chain_charge(other_chain_count), 1)
     }
 
     pub fn get_window(&self, sender: MemberId) -> Window {

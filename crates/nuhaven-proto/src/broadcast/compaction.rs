@@ -5,8 +5,11 @@
 //! slots, and counts a vote for a later version at the nearest ancestor with a tally. Queries supply the votes that were
 //! not counted. Each delivery adds a slot with a tally, so a chain that can advance doubles its rate with each query.
 //!
-//! A node thus holds at most [`MAX_LAGGING_COUNT`] tallies, four per chain, one per recent arrival and one per delivery of
-//! the last two timeouts. The budget limits the last two terms.
+//! The versions that do not lag, and the slots that deliveries have added, are *recent*. Above [`MAX_RECENT_COUNT`], every
+//! chain keeps the same fraction of them, so each has tallies for the same duration of its own traffic.
+//!
+//! A node thus holds at most [`MAX_TALLY_COUNT`] tallies and headers, four per chain, and those that it has added since
+//! the last compaction. [`MAX_ADDED_BYTES`] limits the last term.
 
 use std::time::Duration;
 
@@ -14,16 +17,24 @@ use super::Broadcast;
 use super::chain::{Chain, Version};
 use super::tally::Tally;
 use crate::flow::compute_fair_share;
+use crate::message::Header;
 use crate::types::{MemberId, Votes};
 
 /// Up to this total, no chain is compacted.
 const MAX_ACTIVE_VERSIONS: usize = 16_384;
-/// The lagging versions that keep a tally and a header. They take about 50 MB.
-pub const MAX_LAGGING_COUNT: usize = 32_768;
+/// The undecided versions that keep a tally and a header. Recent ones take precedence over lagging ones.
+pub const MAX_TALLY_COUNT: usize = 32_768;
+pub const MAX_LAGGING_COUNT: usize = 24_576;
+/// Two seconds of the default budget.
+pub const MAX_RECENT_COUNT: usize = 24_576;
+/// A tally of a full sample, and the details around a header.
+const BYTES_PER_TALLY: usize = 660;
+/// The tallies and headers that make a compaction due. Peak traffic adds half of it between two periodic ones.
+const MAX_ADDED_BYTES: usize = 8_000_000;
 /// Larger headers of undecided versions share [`MAX_LARGE_HEADER_BYTES`], whether or not they lag.
 const MAX_SMALL_HEADER_SIZE: usize = 512;
-/// One second of the default budget.
-pub const MAX_LARGE_HEADER_BYTES: usize = 13_000_000;
+/// 0.6 s of the default budget.
+pub const MAX_LARGE_HEADER_BYTES: usize = 8_000_000;
 const LAG_TIMEOUT: Duration = Duration::from_secs(5);
 /// The [`Version::tally_distance`] of a version whose votes are not counted.
 const NO_TALLY: u32 = u32::MAX;
@@ -32,7 +43,7 @@ const NO_TALLY: u32 = u32::MAX;
 pub struct Compaction {
     /// Present while the chain is compacted. The versions below this index have their own tallies.
     tally_end: Option<u32>,
-    /// The chain's share of [`MAX_LAGGING_COUNT`], if it has more lagging versions than that.
+    /// The chain's share of the lagging versions, if it has more than that or has lost recent ones.
     share: Option<u32>,
     /// The deliveries in the current and the previous period of [`LAG_TIMEOUT`].
     delivery_counts: [u32; 2],
@@ -139,7 +150,7 @@ impl Chain {
         let received_before = now.saturating_sub(LAG_TIMEOUT);
         let share = (lagging_count > share).then_some(share as u32);
         self.compaction.share = share;
-        if now >= self.advanced_at + LAG_TIMEOUT {
+        if self.is_stalled(now) {
             if self.get_tally_end() > self.next_index + 1 || now < self.changed_at + LAG_TIMEOUT {
                 self.compact_to_head();
                 let released = self.versions.iter_mut().filter(|version| version.tally_distance > 0);
@@ -159,6 +170,38 @@ impl Chain {
                 version.release_details(received_before);
             }
         }
+    }
+
+    fn is_stalled(&self, now: Duration) -> bool {
+        now >= self.advanced_at + LAG_TIMEOUT
+    }
+
+    /// Returns the tallies or headers that it can hold beyond its share of the lagging versions.
+    fn count_recent_versions(&self, now: Duration) -> usize {
+        if self.is_stalled(now) {
+            return 0;
+        }
+        let (mut undecided_count, mut arrival_count) = (0, 0);
+        for version in self.versions.iter().filter(|version| !version.is_decided) {
+            undecided_count += 1;
+            arrival_count += usize::from(!version.is_lagging(now.saturating_sub(LAG_TIMEOUT)));
+        }
+        let delivery_count = self.compaction.delivery_counts.into_iter().fold(0, u32::saturating_add);
+        arrival_count.max(undecided_count.min(delivery_count as usize))
+    }
+
+    /// Reduces its `recent_count` recent tallies and headers to the first `kept_count`.
+    fn release_recent_versions(&mut self, now: Duration, recent_count: usize, kept_count: usize) {
+        let share = self.compaction.share.unwrap_or_else(|| self.count_lagging_versions(now) as u32);
+        let current_count = recent_count.min(self.compaction.delivery_counts[0] as usize) * kept_count / recent_count;
+        self.compaction.delivery_counts = [current_count as u32, (kept_count - current_count) as u32];
+        self.compaction.share = Some(share);
+        self.compact_to_share(share);
+        let first_position = self.find_slot(self.next_index + 1).start;
+        let is_recent =
+            |version: &&mut Version| !version.is_decided && !version.is_lagging(now.saturating_sub(LAG_TIMEOUT));
+        let released = self.versions.range_mut(first_position..).filter(is_recent).skip(kept_count);
+        released.for_each(|version| version.release_details(Duration::MAX));
     }
 
     /// Frees the large headers after the head and the first `share` bytes. They are read from the log when needed.
@@ -189,19 +232,38 @@ impl Compaction {
 }
 
 impl Broadcast {
-    pub(super) fn compact_chains(&mut self, senders: &[MemberId]) {
-        let now = self.now;
+    /// Counts a header that has arrived or is read from the log again, and the tally that a vote can add to it.
+    pub(super) fn charge_header(&self, header: &Header) {
+        self.added_bytes.update(|byte_count| byte_count + BYTES_PER_TALLY + header.bytes().len());
+    }
+
+    pub fn needs_compaction(&self) -> bool {
+        self.added_bytes.get() > MAX_ADDED_BYTES
+    }
+
+    pub fn compact_chains(&mut self) {
+        let (now, senders) = (self.now, &self.list_senders());
+        self.added_bytes.set(0);
+        self.version_count = self.chains.values().flatten().map(|chain| chain.versions.len()).sum();
         self.chains.values_mut().flatten().for_each(|chain| chain.compaction.expire_deliveries(now));
         self.shrink_queues();
         if self.version_count <= MAX_ACTIVE_VERSIONS {
             return self.chains.values_mut().flatten().for_each(|chain| chain.compaction.share = None);
         }
+        let recent_counts =
+            Vec::from_iter(self.chains.values().flatten().map(|chain| chain.count_recent_versions(now)));
+        let total_count: usize = recent_counts.iter().sum();
         self.divide_pool(
             senders,
-            MAX_LAGGING_COUNT,
+            MAX_LAGGING_COUNT.min(MAX_TALLY_COUNT - total_count.min(MAX_RECENT_COUNT)),
             |chain| chain.count_lagging_versions(now),
             |chain, lagging_count, share| chain.release_versions(now, lagging_count, share),
         );
+        for (chain, recent_count) in self.chains.values_mut().flatten().zip(recent_counts) {
+            if total_count > MAX_RECENT_COUNT && recent_count > 0 {
+                chain.release_recent_versions(now, recent_count, recent_count * MAX_RECENT_COUNT / total_count);
+            }
+        }
         self.divide_pool(
             senders,
             MAX_LARGE_HEADER_BYTES,

@@ -285,7 +285,10 @@ impl Broadcast {
             return;
         }
         match history.poll_header(reference) {
-            Poll::Ready(Some(header)) => version.details = Some(Details::new(self.now, header)),
+            Poll::Ready(Some(header)) => {
+                self.charge_header(&header);
+                version.details = Some(Details::new(self.now, header));
+            }
             Poll::Ready(None) => {
                 chain.scanned_end = chain.scanned_end.min(reference.slot.index());
                 chain.set_stored_size(position, 0);

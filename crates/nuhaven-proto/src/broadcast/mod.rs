@@ -40,7 +40,7 @@ mod tally;
 mod tests;
 mod voter_ends;
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -123,6 +123,8 @@ pub struct Broadcast {
     backlog: Backlog,
     backlog_size: BacklogSize,
     version_count: usize,
+    /// See [`Self::charge_header`].
+    added_bytes: Cell<usize>,
     pub changes: Changes,
 }
 
@@ -163,6 +165,7 @@ impl Broadcast {
             backlog: Backlog::default(),
             backlog_size: BacklogSize::default(),
             version_count: 0,
+            added_bytes: Cell::new(0),
             changes: Changes::default(),
         };
         let last_slots = Vec::from_iter(broadcast.frontier.chains().map(|chain| chain.last));
@@ -194,7 +197,7 @@ impl Broadcast {
         &self.evidence
     }
 
-    /// As of the last [`Self::release_memory`].
+    /// As of the last [`Self::compact_chains`].
     pub fn version_count(&self) -> usize {
         self.version_count
     }
@@ -204,6 +207,7 @@ impl Broadcast {
         let (reference, size) = (header.reference(), header.message_size());
         let (index, position) = self.find_or_insert_version(reference);
         let is_expected = self.is_expected(reference.slot);
+        self.charge_header(&header);
         if header.is_carrier() {
             self.carriers.insert_carrier(&header);
         }
@@ -332,8 +336,12 @@ impl Broadcast {
 
     /// Evaluates every chain again, after a change of the [`Permission`].
     pub fn mark_all_changed(&mut self) {
-        let senders: Vec<_> = self.chains.values().filter_map(|chains| Some(chains.first()?.first.sender)).collect();
-        senders.into_iter().for_each(|sender| self.mark_sender_changed(sender));
+        self.list_senders().into_iter().for_each(|sender| self.mark_sender_changed(sender));
+    }
+
+    /// Lists the senders that have a chain.
+    fn list_senders(&self) -> Vec<MemberId> {
+        self.chains.values().filter_map(|chains| Some(chains.first()?.first.sender)).collect()
     }
 
     /// Lets [`Permission::Feedback`] vote for the decided versions up to `slot`, which a peer has queried.

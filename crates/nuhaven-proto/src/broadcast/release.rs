@@ -18,11 +18,9 @@ type DiscardedEchoes = Vec<(Slot, Slot)>;
 impl Broadcast {
     /// Compacts stalled chains, and discards messages that can never be echoed. Call it every few seconds.
     pub fn release_memory(&mut self) {
-        let senders: Vec<_> = self.chains.values().filter_map(|chains| Some(chains.first()?.first.sender)).collect();
-        self.version_count = self.chains.values().flatten().map(|chain| chain.versions.len()).sum();
-        self.compact_chains(&senders);
+        self.compact_chains();
         self.expire_proposals();
-        senders.into_iter().for_each(|sender| self.release_chains(sender));
+        self.list_senders().into_iter().for_each(|sender| self.release_chains(sender));
         self.clean_carrier_index();
         let chains = &self.chains;
         self.waiters.retain(|(_, waiter)| chains[waiter.sender].iter().any(|chain| chain.first == waiter.chain()));

@@ -449,6 +449,8 @@ impl Engine {
         self.maintain_fence();
         if self.timers.cleanup.try_fire(now, CLEANUP_INTERVAL) {
             self.release_memory();
+        } else if self.broadcast.needs_compaction() {
+            self.broadcast.compact_chains();
         }
     }
 
@@ -456,6 +458,7 @@ impl Engine {
         let now = self.now.monotonic;
         self.broadcast.release_memory();
         self.binder.remove_obsolete(&self.broadcast, self.broadcast.samples());
+        self.binder.set_version_count(&self.broadcast, self.broadcast.version_count());
         for &voter in self.broadcast.samples().voters().iter().filter(|&&voter| self.binder.needs_restart(voter)) {
             self.subscriptions.restart_stream(voter);
         }

@@ -21,6 +21,8 @@ use crate::wire::{Answer, Floor, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Slot
 
 /// A peer's queried slots that may wait for the disk, and for how long.
 const MAX_DEFERRED_SLOTS: usize = 1024;
+/// Divided among the peers with waiting slots. Each may have one full query.
+const DEFERRED_SLOT_POOL: usize = 64 * MAX_DEFERRED_SLOTS;
 const DEFERRED_QUERY_LIFETIME: Duration = Duration::from_secs(2);
 /// So many of them wait for the disk at once.
 const MAX_PARALLEL_QUERY_LOOKUPS: usize = 64;
@@ -235,9 +237,11 @@ impl Engine {
             if self.following.is_following() {
                 slots.iter().for_each(|&slot| self.broadcast.record_query(slot));
             }
+            let share =
+                (DEFERRED_SLOT_POOL / (self.deferred_queries.len() + 1)).clamp(MAX_QUERY_SLOTS, MAX_DEFERRED_SLOTS);
             let (query, expires_at) =
                 (self.deferred_queries.entry(peer).or_default(), self.now.monotonic + DEFERRED_QUERY_LIFETIME);
-            let room = MAX_DEFERRED_SLOTS - query.slots.len();
+            let room = share.saturating_sub(query.slots.len());
             query.slots.extend(slots.into_iter().take(room).map(|slot| (expires_at, slot)));
             self.answer_query(peer);
         }

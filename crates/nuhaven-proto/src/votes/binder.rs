@@ -10,7 +10,7 @@ mod eviction;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use eviction::{Evictions, MAX_CLAIM_BYTES, MAX_UNKNOWN_IDS};
+use eviction::{Capacities, Evictions};
 use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
 
@@ -122,6 +122,7 @@ pub struct Binder {
     chains: MemberTable<Vec<ChainClaims>>,
     /// The sum of [`ChainClaims::get_allocated_bytes`].
     claim_bytes: usize,
+    capacities: Capacities,
     evictions: MemberTable<Evictions>,
     changed_chains: Vec<Slot>,
     unknown_ids: BTreeMap<MessageRef, SmallVec<[(Voter, Votes); 2]>>,
@@ -436,9 +437,7 @@ impl Binder {
         self.truncate_id_queue(number, queue_index, MAX_UNKNOWN_IDS_PER_VOTER - 1, Some(reference));
         self.voters[number].unknown_id_queues[queue_index].push_back(reference);
         self.queued_id_count += 1;
-        if self.queued_id_count > MAX_UNKNOWN_IDS {
-            self.evict_unknown_ids();
-        }
+        self.limit_unknown_ids();
     }
 
     /// Records that `voter` has answered a query for `slot`.
@@ -463,9 +462,7 @@ impl Binder {
         slot: Slot,
         votes: Votes,
     ) -> Option<&mut Claim> {
-        if self.claim_bytes > MAX_CLAIM_BYTES {
-            self.evict_claims(table);
-        }
+        self.limit_claims(table);
         let search = self.search_chain(slot);
         let (state, chains) = (&mut self.voters[usize::from(voter.number)], &mut self.chains[slot.sender]);
         let position = search.ok().and_then(|index| chains[index].find_claim(voter));

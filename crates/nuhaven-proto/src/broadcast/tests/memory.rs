@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use super::rosters::change_roster;
 use super::{count_votes, list_references};
-use crate::broadcast::compaction::{MAX_LAGGING_COUNT, MAX_LARGE_HEADER_BYTES};
-use crate::broadcast::{Broadcast, Ends};
+use crate::broadcast::compaction::{MAX_LAGGING_COUNT, MAX_LARGE_HEADER_BYTES, MAX_RECENT_COUNT};
+use crate::broadcast::{Admission, Broadcast, Ends};
+use crate::config::MAX_VERSIONS_WITH_FULL_WINDOWS;
 use crate::message::{Draft, Header};
 use crate::roster::Quota;
 use crate::sample::Samples;
 use crate::test_support::{TestNode, create_chain, create_key, create_slot};
-use crate::types::{MemberId, Votes};
+use crate::types::{MemberId, Seq, Slot, Votes};
 use crate::votes::Binder;
 
 /// With so many versions, a node compacts its stalled chains.
@@ -156,10 +158,9 @@ fn lagging_headers_with_honest_votes_are_freed_above_the_limit() {
     let chain = create_chain(create_slot(1, 1, 0), None, length, 0);
     node.store_headers(&chain);
     node.broadcast.raise_ends(chain[0].slot(), Ends { voted: length, ..Ends::default() });
-    for (header, seconds) in chain.iter().zip([2, 4, 6]) {
-        deliver_message(&mut node, header);
-        release_memory_at(&mut node, seconds);
-    }
+    node.broadcast.set_time(Duration::from_secs(5));
+    chain[..3].iter().for_each(|header| deliver_message(&mut node, header));
+    release_memory_at(&mut node, 6);
     let header_count = chain.iter().filter_map(|header| node.broadcast.get_header(header.reference())).count();
     assert_eq!(header_count, 1 + MAX_LAGGING_COUNT, "the head and its share");
 }
@@ -183,7 +184,7 @@ fn recent_large_headers_are_freed_above_their_share_and_read_again_for_delivery(
     let links = Vec::from_iter((10..74).flat_map(|sender| create_chain(create_slot(sender, 1, 0), None, 1, 0)));
     links.iter().for_each(|header| deliver_message(&mut node, header));
     let chains = [(1, 8000), (2, 1000)].map(|(sender, length)| create_linked_chain(sender, length, &links));
-    node.store_headers(&create_chain(create_slot(3, 1, 0), None, LONG_CHAIN_LENGTH, 0));
+    node.store_headers(&create_chain(create_slot(3, 1, 0), None, LONG_CHAIN_LENGTH - 9000, 0));
     chains.iter().for_each(|chain| node.store_headers(chain));
     node.apply_rules();
     release_memory_at(&mut node, 1);
@@ -237,9 +238,66 @@ fn vote_beyond_the_tallies_counts_for_no_version_of_another_branch() {
 }
 
 #[test]
+fn recent_versions_above_their_limit_keep_an_equal_fraction_of_their_tallies_and_headers() {
+    let mut node = TestNode::new(10);
+    let [long, short] = [(1, 3), (2, 1)]
+        .map(|(sender, factor)| create_chain(create_slot(sender, 1, 0), None, factor * MAX_RECENT_COUNT as u32 / 2, 0));
+    [&long, &short].into_iter().for_each(|chain| node.store_headers(chain));
+    node.apply_rules();
+    assert!(node.broadcast.needs_compaction());
+    node.broadcast.compact_chains();
+    assert!(!node.broadcast.needs_compaction());
+    assert!(count_tallies(&node) <= MAX_RECENT_COUNT + 2, "tally_count {}", count_tallies(&node));
+    let voters = node.list_voters();
+    for chain in [long, short] {
+        let header_count = chain.iter().filter_map(|header| node.broadcast.get_header(header.reference())).count();
+        assert_eq!(header_count, 1 + chain.len() / 2, "the head and half of the chain");
+        let deliveries = [(); 2].map(|()| count_votes(&mut node, &voters, chain.last().unwrap(), Votes::COMMIT));
+        assert_eq!(deliveries.concat(), list_references(&chain), "one query supplies the other votes");
+    }
+}
+
+/// Returns how many messages of `chain` the node stores.
+fn offer_chain(node: &mut TestNode, chain: &[Header]) -> usize {
+    let signing_key = create_key(chain[0].slot().sender.0).public_keys().signing;
+    let store_header = |header: &&Header| {
+        let is_admitted = node.broadcast.check_admission(header.reference(), signing_key) == Admission::Store;
+        is_admitted.then(|| node.store_headers(std::slice::from_ref(header))).is_some()
+    };
+    chain.iter().take_while(store_header).count()
+}
+
+#[test]
+fn many_open_versions_leave_each_key_its_send_window_and_room_beside_an_abandoned_one() {
+    let mut node = TestNode::new(3000);
+    let create_window = |sender, incarnation| create_chain(create_slot(sender, incarnation, 0), None, 1100, 0);
+    assert_eq!(offer_chain(&mut node, &create_window(1, 1)), 1024);
+    node.store_headers(&create_chain(create_slot(2, 1, 0), None, MAX_VERSIONS_WITH_FULL_WINDOWS as u32, 0));
+    node.broadcast.compact_chains();
+    assert_eq!(offer_chain(&mut node, &create_window(3, 1)), 640);
+    assert_eq!(offer_chain(&mut node, &create_window(4, 1)[..512]), 512);
+    assert_eq!(offer_chain(&mut node, &create_window(4, 2)), 64);
+}
+
+#[test]
+#[should_panic(expected = "exceeds one window")]
+fn known_issue_m11_messages_with_ready_votes_accumulate_over_roster_versions() {
+    let mut node = TestNode::new(3000);
+    for version in 1..=2 {
+        let chain = create_chain(Slot { sender: MemberId(1), seq: Seq::new(version, 1, 0) }, None, 1024, 0);
+        let stored_count = offer_chain(&mut node, &chain);
+        chain[..stored_count].iter().for_each(|header| node.broadcast.restore_votes(header.reference(), Votes::READY));
+        change_roster(&mut node, |_| ());
+        [0, 100].into_iter().for_each(|seconds| release_memory_at(&mut node, 1000 * u64::from(version) + seconds));
+    }
+    let version_count = node.broadcast.version_count();
+    assert!(version_count <= 1024, "version_count {version_count} exceeds one window");
+}
+
+#[test]
 fn hubs_raise_the_windows_of_a_fifth_of_the_members_by_a_fixed_total() {
     let first = crate::test_support::create_signed_roster(3000);
-    for (hub_count, min_hub_window) in [(1, 65_536), (30, 11_857), (3000, 1565)] {
+    for (hub_count, min_hub_window) in [(1, 65_536), (30, 6524), (3000, 1299)] {
         let second = first.create_successor([0; 32], |draft| {
             draft.members[..hub_count].iter_mut().for_each(|member| member.quota = Quota::HUB)
         });
@@ -247,7 +305,7 @@ fn hubs_raise_the_windows_of_a_fifth_of_the_members_by_a_fixed_total() {
         let samples = Samples::new(&create_key(0), rosters.current().roster());
         let broadcast = Broadcast::new(MemberId(0), &rosters, samples, Default::default(), Default::default());
         let message_count: u64 = (0..600).map(|member| broadcast.get_window(MemberId(member)).message_count).sum();
-        assert!(message_count <= 600 * 1024 + 325_000, "hub_count {hub_count} gives message_count {message_count}");
+        assert!(message_count <= 600 * 1024 + 165_000, "hub_count {hub_count} gives message_count {message_count}");
         assert!(broadcast.get_window(MemberId(0)).message_count >= min_hub_window);
     }
 }

@@ -13,11 +13,30 @@ use crate::votes::claims::{ChainClaims, Claim, ClaimLimit};
 
 /// It holds the committee's claims in two chains of each of 3,000 senders.
 pub const MAX_CLAIM_BYTES: usize = 56 << 20;
-/// It holds one full queue for each member of the committee. An id takes up to 200 bytes.
+/// It holds one full queue for each member of the committee.
 pub const MAX_UNKNOWN_IDS: usize = 128 * super::MAX_UNKNOWN_IDS_PER_VOTER;
+/// Both pools, at up to 200 bytes per id.
+const MAX_POOL_BYTES: usize = MAX_CLAIM_BYTES + 200 * MAX_UNKNOWN_IDS;
+/// Both pools shrink to what open versions leave of this. Only a coalition's full windows leave too little.
+const MAX_SHARED_BYTES: usize = 134_000_000;
+/// They keep the inverse of this, which holds a committee's claims in 1,000 chains while hostile voters fill the rest.
+pub const MAX_SHRINK_DIVISOR: usize = 3;
+/// An open version in the engine and the store, with the spare capacity of their lists.
+const BYTES_PER_VERSION: usize = 205;
 /// An eviction frees the inverse of this of a pool, so that its pass over the pool has a constant cost per insertion.
 const EVICTION_DIVISOR: usize = 8;
 const PRIORITY_COUNT: usize = 4;
+
+pub struct Capacities {
+    claim_bytes: usize,
+    id_count: usize,
+}
+
+impl Default for Capacities {
+    fn default() -> Self {
+        Self { claim_bytes: MAX_CLAIM_BYTES, id_count: MAX_UNKNOWN_IDS }
+    }
+}
 
 /// The order in which a voter's claims are retained.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,13 +107,31 @@ fn get_bytes_per_claim(chain: &ChainClaims) -> usize {
 }
 
 impl Binder {
+    /// Evicts the claims and ids that do not fit beside `version_count` open versions.
+    pub fn set_version_count(&mut self, table: &impl VersionTable, version_count: usize) {
+        let free_bytes = MAX_SHARED_BYTES.saturating_sub(version_count * BYTES_PER_VERSION);
+        let pool_bytes = free_bytes.clamp(MAX_POOL_BYTES / MAX_SHRINK_DIVISOR, MAX_POOL_BYTES);
+        let scale_limit = |limit: usize| (limit as u64 * pool_bytes as u64 / MAX_POOL_BYTES as u64) as usize;
+        self.capacities =
+            Capacities { claim_bytes: scale_limit(MAX_CLAIM_BYTES), id_count: scale_limit(MAX_UNKNOWN_IDS) };
+        self.limit_claims(table);
+        self.limit_unknown_ids();
+    }
+
+    #[inline]
+    pub(super) fn limit_claims(&mut self, table: &impl VersionTable) {
+        if self.claim_bytes > self.capacities.claim_bytes {
+            self.evict_claims(table, self.capacities.claim_bytes);
+        }
+    }
+
     #[cold]
-    pub(super) fn evict_claims(&mut self, table: &impl VersionTable) {
-        let freed_bytes = MAX_CLAIM_BYTES / EVICTION_DIVISOR;
+    fn evict_claims(&mut self, table: &impl VersionTable, capacity: usize) {
+        let freed_bytes = capacity / EVICTION_DIVISOR;
         self.chains.values_mut().flatten().for_each(ChainClaims::shrink_claims);
         // A chain's fixed size is divided among its claims, so a pass can free less than it has planned.
-        while self.claim_bytes > MAX_CLAIM_BYTES - freed_bytes / 2 {
-            let budgets = self.compute_budgets(table, MAX_CLAIM_BYTES - freed_bytes);
+        while self.claim_bytes > capacity - freed_bytes / 2 {
+            let budgets = self.compute_budgets(table, capacity - freed_bytes);
             self.apply_budgets(table, budgets);
             self.update_totals();
         }
@@ -155,10 +192,13 @@ impl Binder {
         }
     }
 
-    #[cold]
-    pub(super) fn evict_unknown_ids(&mut self) {
+    pub(super) fn limit_unknown_ids(&mut self) {
+        let capacity = self.capacities.id_count;
+        if self.queued_id_count <= capacity {
+            return;
+        }
         let lengths = self.voters.iter().flat_map(|state| &state.unknown_id_queues).map(|queue| queue.len());
-        let share = compute_fair_share(MAX_UNKNOWN_IDS - MAX_UNKNOWN_IDS / EVICTION_DIVISOR, lengths);
+        let share = compute_fair_share(capacity - capacity / EVICTION_DIVISOR, lengths);
         for number in 0..self.voters.len() {
             for queue_index in 0..2 {
                 self.truncate_id_queue(number, queue_index, share, None);

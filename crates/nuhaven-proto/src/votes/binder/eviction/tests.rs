@@ -77,6 +77,19 @@ fn hostile_voters_displace_no_claim_of_a_committee_that_is_ahead_in_every_chain(
 }
 
 #[test]
+fn full_windows_shrink_the_pool_and_leave_a_committee_its_claims_in_1000_chains() {
+    let (mut fixture, ranks) = (Fixture::new(), HOSTILE_VOTER_COUNT..HOSTILE_VOTER_COUNT + 128);
+    let slots = Vec::from_iter((0..1000).map(|sender| create_slot(sender, 1, 0)));
+    fixture.add_votes(ranks.clone(), &slots, MessageId::default(), COMMIT_KIND);
+    fixture.add_hostile_commits();
+    let min_bytes = MAX_CLAIM_BYTES / MAX_SHRINK_DIVISOR;
+    assert!(fixture.binder.claim_bytes > min_bytes, "precondition: the claims exceed the minimum");
+    fixture.binder.set_version_count(&fixture.node.broadcast, 520_000);
+    assert!(fixture.binder.claim_bytes <= min_bytes, "claim_bytes is {}", fixture.binder.claim_bytes);
+    assert_eq!(fixture.count_claims(&slots), ranks.len() * slots.len());
+}
+
+#[test]
 fn hostile_senders_displace_no_commit_and_no_echo_for_an_honest_sender() {
     let (mut fixture, ranks) = (Fixture::new(), HOSTILE_VOTER_COUNT..512);
     let echoed = Vec::from_iter((2500..3000).map(|sender| create_slot(sender, 1, 0)));
@@ -140,4 +153,6 @@ fn unknown_ids_of_hostile_voters_displace_none_within_the_fair_share() {
     }
     assert_eq!(binder.take_honest_ids(node.broadcast.samples()).len(), 150);
     assert!(binder.unknown_ids.values().map(|voters| voters.len()).sum::<usize>() <= MAX_UNKNOWN_IDS);
+    binder.set_version_count(&node.broadcast, 520_000);
+    assert!(binder.unknown_ids.len() <= MAX_UNKNOWN_IDS / MAX_SHRINK_DIVISOR);
 }
