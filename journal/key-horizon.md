@@ -18,6 +18,10 @@ Keys expire on the log's clock, which counts running time. A client states wall 
 
 After a step back of over a day, a retry whose key expired over a day earlier can still be a second update.
 
+One reading was too few. Fault schedule 1001173 set a clock 10 days forward and then 18 days back. The only reading was that of the excursion, which does not apply to an attempt
+10 days before it, and a retry became a second update. The log now keeps the readings before the last four steps, including steps forward of over a day. A fifth step merges the oldest reading
+into the next, unless it is over a day higher. Such a reading is dropped, so five further steps can still expose a key from before a step back of over a day.
+
 ## Outages
 
 At first an outage moved the horizon later by its duration. I accepted that, because it costs an explicit error and never a repeat. But the requests in flight at a crash are the ones that clients retry,

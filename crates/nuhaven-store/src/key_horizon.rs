@@ -11,6 +11,9 @@ const MAX_STEP_COVERAGE_MICROS: u64 = 24 * 3600 * 1_000_000;
 /// The wall clock and the log's clock are not read at the same instant, so a smaller difference is no step.
 const MIN_STEP_MICROS: u64 = 1_000_000;
 
+/// Each costs one byte in every record of the clock while it is unused.
+const MAX_STEP_COUNT: usize = 4;
+
 /// What is recorded with each reading of the log's clock.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct WallClock {
@@ -18,8 +21,22 @@ pub struct WallClock {
     /// The total time in which the log's clock was stopped, less all steps back of the wall clock. A clock that reads too
     /// high at a start lengthens that outage, and the step that corrects it cancels the error.
     pub downtime_micros: i64,
-    /// Both clocks just before the wall clock was last set back. It dates the keys from before that.
-    last_step: Option<Reading>,
+    /// Both clocks just before each of the last steps of the wall clock, latest first. Each dates the keys from before it.
+    steps: [Option<Reading>; MAX_STEP_COUNT],
+}
+
+impl WallClock {
+    fn add_step(&mut self, reading: Reading) {
+        self.steps.rotate_right(1);
+        let oldest = self.steps[0].replace(reading);
+        // The next reading must also date the keys of the oldest one, unless that was a distant excursion.
+        if let (Some(oldest), Some(next)) = (oldest, &mut self.steps[MAX_STEP_COUNT - 1]) {
+            let continued = oldest.unix_micros.saturating_add(next.clock_micros.saturating_sub(oldest.clock_micros));
+            if continued.saturating_sub(next.unix_micros) <= MAX_STEP_COVERAGE_MICROS {
+                next.unix_micros = next.unix_micros.max(continued);
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,15 +62,15 @@ impl State {
 
     /// See [`nuhaven_proto::storage::Storage::get_key_horizon_micros`].
     pub fn get_key_horizon_micros(&self, first_attempt_micros: u64) -> u64 {
-        let (horizon, WallClock { unix_micros, last_step, .. }) = (self.get_log_horizon(), self.log.wall_clock);
+        let (horizon, WallClock { unix_micros, steps, .. }) = (self.get_log_horizon(), self.log.wall_clock);
         if horizon == 0 {
             return 0;
         }
         let present = Reading { clock_micros: self.log.clock_micros, unix_micros };
-        let earlier = last_step.map(|reading| reading.date_earlier_time(horizon));
+        let earlier = steps.iter().flatten().map(|reading| reading.date_earlier_time(horizon));
         let earlier = earlier.filter(|micros| micros.saturating_sub(first_attempt_micros) <= MAX_STEP_COVERAGE_MICROS);
         let expiry_micros = present.date_earlier_time(horizon).saturating_sub(self.get_downtime_since(horizon));
-        expiry_micros.max(unix_micros.saturating_sub(self.max_age_micros)).max(earlier.unwrap_or(0))
+        expiry_micros.max(unix_micros.saturating_sub(self.max_age_micros)).max(earlier.max().unwrap_or(0))
     }
 
     /// Returns the downtime since the first key file that was written after `clock_micros`.
@@ -75,17 +92,16 @@ impl State {
 
     /// Sets the wall clock after the log's clock has advanced by `elapsed_micros`.
     pub fn set_wall_clock(&mut self, elapsed_micros: u64, unix_micros: u64) {
-        let (clock_micros, horizon) = (self.log.clock_micros, self.get_log_horizon());
-        let WallClock { unix_micros: previous_micros, downtime_micros, last_step } = &mut self.log.wall_clock;
-        let expected_micros = std::mem::replace(previous_micros, unix_micros).saturating_add(elapsed_micros);
+        let (clock_micros, clock) = (self.log.clock_micros, &mut self.log.wall_clock);
+        let expected_micros = std::mem::replace(&mut clock.unix_micros, unix_micros).saturating_add(elapsed_micros);
         let step_micros = expected_micros.saturating_sub(unix_micros);
-        if step_micros >= MIN_STEP_MICROS {
-            *downtime_micros = downtime_micros.saturating_sub_unsigned(step_micros);
-            // Keys from before an earlier step may be left, and then its higher readings date all of them.
-            let earlier = last_step.filter(|reading| reading.clock_micros >= horizon);
-            let continued = earlier
-                .map(|reading| reading.unix_micros.saturating_add(clock_micros.saturating_sub(reading.clock_micros)));
-            *last_step = Some(Reading { clock_micros, unix_micros: expected_micros.max(continued.unwrap_or(0)) });
+        let is_set_back = step_micros >= MIN_STEP_MICROS;
+        if is_set_back {
+            clock.downtime_micros = clock.downtime_micros.saturating_sub_unsigned(step_micros);
+        }
+        // After a long step forward, the reading before a step back would not cover the attempts from before both.
+        if is_set_back || unix_micros.saturating_sub(expected_micros) > MAX_STEP_COVERAGE_MICROS {
+            clock.add_step(Reading { clock_micros, unix_micros: expected_micros });
         }
     }
 

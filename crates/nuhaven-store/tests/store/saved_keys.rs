@@ -358,3 +358,38 @@ fn step_of_the_wall_clock_back_keeps_earlier_attempts_below_the_horizon() {
         assert!(store.writer.get_key_horizon_micros(START_MICROS) > START_MICROS, "step_micros {step_micros}");
     }
 }
+
+#[test]
+fn series_of_wall_clock_steps_keeps_earlier_attempts_below_the_horizon() {
+    const START_MICROS: u64 = 1 << 50;
+    const HOUR_MINUTES: i64 = 60;
+    const DAY_MINUTES: i64 = 24 * HOUR_MINUTES;
+    let cases: [&[i64]; 5] = [
+        &[10 * DAY_MINUTES, -18 * DAY_MINUTES],
+        &[10 * DAY_MINUTES, -10 * DAY_MINUTES, -HOUR_MINUTES],
+        &[10 * DAY_MINUTES, 10 * DAY_MINUTES, -20 * DAY_MINUTES - HOUR_MINUTES],
+        &[-HOUR_MINUTES, 10 * DAY_MINUTES, -10 * DAY_MINUTES],
+        &[-HOUR_MINUTES; 9],
+    ];
+    for (steps_minutes, is_restarted) in cases.into_iter().flat_map(|steps| [(steps, false), (steps, true)]) {
+        let (disk, key) = (MemoryFileSystem::default(), create_key(0));
+        let config = Config { max_age: Duration::from_mins(10), ..Config::new(1) };
+        let mut store = TestStore::try_open(disk.clone(), config.clone()).unwrap();
+        store.now.unix_micros = START_MICROS;
+        store.flusher.advance_clock(store.now);
+        store.commit_records(&[Record::SavedKey(key)]);
+        for step_minutes in steps_minutes {
+            let unix_micros = store.now.unix_micros.saturating_add_signed(step_minutes * 60_000_000);
+            if is_restarted {
+                store = TestStore::try_open(disk.clone(), config.clone()).unwrap();
+            }
+            store.now.unix_micros = unix_micros;
+            store.flusher.advance_clock(store.now);
+            store.commit_records(&[Record::SavedKey(create_key(1))]);
+        }
+        store.advance_minutes(15).unwrap();
+        assert_eq!(store.writer.find_saved_key(key.key_hash), None, "precondition: the key expires after the steps");
+        let horizon_micros = store.writer.get_key_horizon_micros(START_MICROS);
+        assert!(horizon_micros > START_MICROS, "steps_minutes {steps_minutes:?}, is_restarted {is_restarted}");
+    }
+}
