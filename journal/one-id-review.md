@@ -40,12 +40,27 @@ indexes, so the link looks stable and never looks lost. This is outside the seco
 - The lost promise did no harm if the first message was overdue before the disk loss, because the sender then repeats its `Prepare` anyway.
 - By reading: a crash between any two records of an adoption, a replay of old requests by a voter, an original that follows an echoed carrier of its `origin_seq`, and malformed headers.
 
-## Suspected and not tried
+## Four further suspicions
 
-- The sender keeps its own later updates if the tip is a *failed* update of its outbox. That needs three data directories and a return to the first.
-- An own proposal whose update is damaged still outranks the voters' lower ones, if the process stopped before its `Accept`.
-- A reply lists at most 16 delivered chains of one term, and omits the latest.
-- Releases up to 0.6.0 discarded echoes without a floor. A Byzantine sender might use that for a second id under the `seq` of a message of format 1 that was decided at few nodes.
+A second model-labelled review wrote a script for each, in `fence_witnesses.rs` and `format_1.rs`. Three were real, and their scripts failed before the fix.
+
+| Suspicion | Result | Fix |
+|---|---|---|
+| The sender keeps its own later updates if the tip is a *failed* update of its outbox | **A forked chain.** A directory fails X for Z of a second directory. A backup of the first gets the voters ready for X. The first returns, names X in its `Accept`, and carries Z, so both are delivered. The code had compared only their `origin_seq` | The outbox keeps its updates only if they descend from the tip |
+| A reply lists at most 16 delivered chains of one term, and omits the latest | **An update was delivered twice**, after 18 roster versions with only carriers and one disk loss. Two members denied their votes, which left two witnesses | A sender fences before the 16th chain of carriers in a term, so a reply is always complete |
+| Releases up to 0.6.0 discarded echoes without a floor | **Two ids under one `seq`.** Format 1 is always renumbered, but the sender can sign format 2 with that `seq`, and carry it. The script writes the logs that those discards leave; it does not run the old release | The first start on an old log sets each sender's floor above the earlier roster versions and its last chain |
+| An own proposal whose update is damaged outranks the voters' lower ones before its `Accept` | Refuted. A proposal needs only the header. Only a carrier reads the payload, after the `Accept`, and the next fence restores it from the voters. If both copies of the header are damaged, the log refuses to open | None |
+
+Options that lost:
+
+- Listing the 16 latest chains. A later chain can end at an earlier update, so no fixed choice is right, and a voter may have pruned the headers that would rank them.
+- Renumbering every original with an incarnation below `MIN_TERM`. A Byzantine sender could use any incarnation under the old releases; the script has both.
+
+Wrong guesses:
+
+- The script for the long reply passed at first. A recovering sender also fetches what single members have delivered, and then is its own witness. Only a delay of that fetch exposed the bug.
+- The script for damage passed at first because it flipped no bit: small payloads are still in the journal. It now asserts the damage.
+- Members with `drop-all` or `drop-some` cast no votes. `drop-late` does, until a third of the duration.
 
 ## Not examined
 

@@ -3,14 +3,14 @@
 use nuhaven_client::types::LogEnd;
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{Content, Draft, Message};
-use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_proto::message::{CarrierDraft, Content, Draft, Message};
+use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 use reqwest::blocking::RequestBuilder;
 
 use crate::network::{Network, RequestExt};
 use crate::prepared_log::{append_deliveries, read_records, sign_message, start_with_deliveries};
-use crate::script::{Run, Script, TOTALITY_MS, check_cases, create_content};
+use crate::script::{HIGH_INCARNATION, Run, Script, TOTALITY_MS, check_cases, create_content};
 
 const SENDER: usize = 1;
 const WIPED: usize = 0;
@@ -122,6 +122,57 @@ fn wiped_node_gets_a_record_for_each_use_of_a_key() {
         history.add_message(&mut run, (200_000, Some(first)), content, Some(second));
         history.install(&mut run, WIPED);
         assert_records(&run, WIPED, &["closed", "closed"]);
+    });
+}
+
+/// Before the upgrade, only node 0 has delivered a message of a Byzantine sender, and the others have discarded their echoes:
+/// after a roster change, or for a later incarnation. The sender then carries a message of format 2 with the same `seq`.
+#[test]
+fn echo_that_an_earlier_release_has_discarded_gives_no_seq_a_second_id() {
+    const HOSTILE: usize = 9;
+    let cases = [100_000, HIGH_INCARNATION].map(|incarnation| [(incarnation, 1), (incarnation, 2)]);
+    check_cases(cases.into_iter().flatten(), |(incarnation, roster_version)| {
+        let mut run = Script::new(10).with_byzantine(HOSTILE..10, "silent").start_run();
+        let (key, nodes) = (run.simulation.scenario().derive_key(HOSTILE), run.list_honest_nodes());
+        let [first, second, later] =
+            [(incarnation, "first"), (incarnation, "second"), (incarnation + 2, "later")].map(|(incarnation, text)| {
+                let slot = Slot { sender: MemberId(HOSTILE as u16), seq: Seq::new(1, incarnation, 0) };
+                run.sign_draft(Draft { slot, content: create_content(text, &[]), ..Draft::default() })
+            });
+        let [first, later] = [first, later].map(|message| convert_to_format_1(&message, &key));
+        let mut rosters = vec![run.simulation.roster().clone()];
+        if roster_version == 2 {
+            run.change_roster(0);
+            rosters.push(run.simulation.roster().clone());
+        }
+        run.run_for(TOTALITY_MS);
+        let now_micros = run.simulation.get_node_time(0).unix_micros;
+        run.apply_operations(&[Wipe], &nodes);
+        for &node in &nodes {
+            let file_system = run.simulation.get_file_system(node);
+            let messages = [(node == 0).then_some(&first), (roster_version == 1).then_some(&later)];
+            let deliveries =
+                Vec::from_iter(messages.into_iter().flatten().map(|message| (message, DeliveryNotes::default())));
+            append_deliveries(file_system.clone(), now_micros, &deliveries);
+            let (mut writer, mut flusher, ..) =
+                nuhaven_store::open(file_system.clone(), nuhaven_store::Config::new(rand::random())).unwrap();
+            rosters.iter().for_each(|roster| writer.append(Record::Roster(&roster.encode())));
+            writer.start_sync();
+            flusher.flush_batches().unwrap();
+        }
+        // The second start finds no mark of the earlier release.
+        for _ in 0..2 {
+            run.apply_operations(&[Kill, Restart], &nodes);
+            run.run_for(TOTALITY_MS);
+        }
+        for (term, is_renumbered) in [(HIGH_INCARNATION + 3, false), (HIGH_INCARNATION + 5, true)] {
+            let draft =
+                CarrierDraft { seq: Seq::new(roster_version, term, 0), prev: None, is_renumbered, original: &second };
+            run.send_message(&draft.sign(&key).unwrap());
+            run.run_for(TOTALITY_MS);
+            let record = run.find_delivery(1, second.header().id());
+            assert_eq!(record.map(|record| record.header.is_renumbered()), is_renumbered.then_some(true));
+        }
     });
 }
 

@@ -1,6 +1,7 @@
 //! A link counts as verified only if this node has delivered its id earlier.
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
+use nuhaven_oracle::{Failure, Response};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::storage::DeliveryNotes;
 use nuhaven_proto::types::MessageRef;
@@ -125,5 +126,21 @@ fn link_to_a_retained_message_before_a_gap_is_verified() {
     run.run_until(150_000 + TOTALITY_MS);
     assert_eq!(run.list_gaps(0).len(), 1, "precondition: the second message is a gap");
     assert_eq!(run.get_publication(0, reply).notes.unverified_links, 0);
+    run.finish(&[]);
+}
+
+/// `unknown_link` would tell the client that its saved reply was never published.
+#[test]
+fn retry_with_an_expired_key_and_a_pruned_link_has_an_unknown_outcome() {
+    let mut script = Script::new(4).with_retention(5000, &[]);
+    let cited = script.add_publication(1000, 1, &[]);
+    let reply = script.add_publication(2000, 0, &[cited]);
+    let mut run = script.start_run();
+    run.run_until(30_000);
+    run.assert_saved(0, &[reply]);
+    assert!(!run.is_retained(0, run.get_publication(0, cited).header.id()), "precondition: the link is pruned");
+    run.simulation.repeat_publication(reply);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.get_response(reply), Some(Response::Failed(Failure::OutcomeUnknown)));
     run.finish(&[]);
 }

@@ -158,6 +158,13 @@ impl Run {
         }
     }
 
+    /// Starts a new process on the other data directory of the cloned `node`.
+    pub fn switch_directory(&mut self, node: usize) {
+        self.simulation.apply_action(&Action::SwitchClone { node });
+        (self.logs[node], self.cursors[node]) = (Vec::new(), None);
+        self.apply_operations(&[Operation::Kill, Operation::Restart], &[node]);
+    }
+
     /// Signs a roster version that adds the next `added_count` nodes, and starts them.
     pub fn add_members(&mut self, added_count: usize) {
         let member_count = self.simulation.roster().roster().members.len();

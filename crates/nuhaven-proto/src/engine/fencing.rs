@@ -92,7 +92,6 @@ impl Engine {
         tips.retain(|tip| Some(tip.slot.seq.term()) == highest_term);
         // An original follows all earlier updates of its term, whereas later carriers may hold only some of them.
         let count = tips.iter().position(|tip| !tip.slot.seq.is_carrier()).map_or(tips.len(), |index| index + 1);
-        tips.drain(..count.saturating_sub(MAX_REPLY_SLOTS - 1));
         tips.truncate(count.min(MAX_REPLY_SLOTS - 1));
         tips.extend(self.broadcast.find_highest_echo(sender, signing_key));
         tips

@@ -10,10 +10,33 @@ use rand::seq::SliceRandom;
 
 use super::Engine;
 use super::connectivity::MAX_HINTS_PER_MEMBER;
-use crate::types::{MemberId, Slot};
+use crate::durability::EntryKind;
+use crate::roster::Roster;
+use crate::storage::{Record, Recovered, Storage};
+use crate::types::{MemberId, Seq, Slot};
 
 /// Hostile senders can make each honest member vote in thousands of chains.
 const MAX_FETCHED_CLAIMS: usize = 256;
+
+/// Releases up to 0.6.0 discarded echoes of earlier roster versions and of superseded incarnations without an echo floor.
+/// This sets the floors at the first start on such a log, which has a roster but no sender state.
+pub(super) fn raise_legacy_echo_floors(recovered: &mut Recovered, storage: &mut dyn Storage, roster: &Roster) {
+    if recovered.rosters.is_empty() || recovered.entries.contains_key(&EntryKind::Sender.to_key(0)) {
+        return;
+    }
+    let earlier_versions = roster.active_ids().map(|sender| Slot { sender, seq: Seq::new(roster.version, 0, 0) });
+    let voted = recovered.votes.iter().map(|(reference, _)| reference.slot);
+    let delivered = recovered.frontier.chains().map(|chain| chain.last);
+    let mut floors = BTreeMap::new();
+    for slot in earlier_versions.chain(voted).chain(delivered) {
+        let floor = floors.entry(slot.sender).or_insert(slot);
+        *floor = slot.max(*floor);
+    }
+    for floor in floors.into_values() {
+        recovered.recorded.raise_echo_floor(floor);
+        storage.append(Record::EchoFloor(floor));
+    }
+}
 
 impl Engine {
     fn may_echo(&self, slot: Slot) -> bool {

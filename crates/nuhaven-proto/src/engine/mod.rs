@@ -197,6 +197,7 @@ impl Engine {
         recovered.load_omitted_headers(storage.as_mut(), |reference| {
             reference.slot.sender == member_id || rosters.has_replaced_version(reference.slot.seq.roster_version())
         });
+        forgotten_echoes::raise_legacy_echo_floors(&mut recovered, storage.as_mut(), &roster);
         let (frontier, recorded) = (std::mem::take(&mut recovered.frontier), std::mem::take(&mut recovered.recorded));
         let (stream, tag_size) = (rng.random(), samples.tag_size());
         let broadcast = Broadcast::new(member_id, &rosters, samples, frontier, recorded);

@@ -21,8 +21,10 @@ use crate::keys::{NodeKey, verify_signature};
 use crate::message::Header;
 use crate::types::{FederationId, MemberId, MessageRef};
 
-/// Bounds [`FenceReply::slots`]: one echo, and one delivery for each roster version in which a term has only carriers.
+/// Bounds [`FenceReply::slots`]: one echo, one delivered original, and one delivery for each later chain of carriers.
 pub const MAX_REPLY_SLOTS: usize = 17;
+/// A sender fences again before it opens more chains of carriers in one term, because a reply could not name them all.
+pub const MAX_CARRIER_CHAINS: usize = MAX_REPLY_SLOTS - 2;
 
 /// States that a term continues from `update` or a descendant. The order is the rank.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

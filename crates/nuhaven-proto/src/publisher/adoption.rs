@@ -63,6 +63,12 @@ impl Publisher {
         let stable = self.choose_stable_base(context);
         let own_suffix =
             (is_known && tip <= last_update).then(|| self.read_suffix(context, last_update, stable, &fetched));
+        // The outbox also knows its failed updates, which another data directory may have proposed.
+        let own_suffix = own_suffix.filter(|suffix| {
+            tip.map(|tip| tip.slot.seq) <= self.state.known_through
+                || tip <= suffix.prior
+                || suffix.updates.iter().any(|&(update, _)| Some(update) == tip)
+        });
         let (suffix, cause) = match own_suffix {
             Some(suffix) if suffix.prior.is_none_or(|prior| is_recorded(context.recorded, prior)) => (suffix, None),
             Some(_) => (self.read_suffix(context, tip, stable, &fetched), Some(FailureCause::Damaged)),

@@ -119,13 +119,16 @@ impl Publisher {
         let version = context.rosters.current_version();
         match self.phase {
             Phase::Draining { last } if last.seq.roster_version() != version => self.start_fence(context),
-            Phase::Signing(Continuation { term, roster_version, last_slot, hold, .. }) if roster_version != version => {
+            Phase::Signing(Continuation { term, roster_version, last_slot, hold, carrier_chain_count, .. })
+                if roster_version != version =>
+            {
                 self.flight.clear();
                 self.query_deliveries(context);
                 let last_slot = last_slot.map(|last| last.slot).or(hold.map(|hold| hold.last_slot));
                 let hold = last_slot
                     .map(|last_slot| Hold { last_slot, deadline: context.now.monotonic + get_query_time(context) });
-                self.phase = Phase::Signing(Continuation::new(term, version, hold));
+                self.phase =
+                    Phase::Signing(Continuation { carrier_chain_count, ..Continuation::new(term, version, hold) });
             }
             _ => {}
         }

@@ -64,13 +64,14 @@ impl Publisher {
         if context.is_recovering && !update.may_queue {
             return Err(PublishError::Recovering);
         }
+        // The fence checks the keys of the updates that are queued until then.
+        self.tip.map_or(Ok(()), |_| self.check_horizon(context.log, update.request.first_attempt_micros))?;
+        // This refusal says that nothing was published, so it must follow that check.
         match update.unknown_link {
             Some(id) if self.is_history_known => return Err(PublishError::UnknownLink(id)),
             Some(_) if !update.may_queue => return Err(PublishError::HistoryUnknown),
             _ => {}
         }
-        // The fence checks the keys of the updates that are queued until then.
-        self.tip.map_or(Ok(()), |_| self.check_horizon(context.log, update.request.first_attempt_micros))?;
         let (message_count, byte_count) = self.outbox.get_unsaved_size();
         if message_count >= MAX_OUTBOX_MESSAGES || byte_count >= MAX_OUTBOX_BYTES {
             let (max_messages, max_bytes) = (MAX_OUTBOX_MESSAGES, MAX_OUTBOX_BYTES);

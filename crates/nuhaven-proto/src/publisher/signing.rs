@@ -9,6 +9,7 @@ use super::outbox::{Body, Number, Request};
 use super::requests::OVERLOAD_MEMORY;
 use super::{Context, Phase, Publisher, STALL_TIMEOUT};
 use crate::config::GAP_DEADLINE;
+use crate::fence::MAX_CARRIER_CHAINS;
 use crate::keys::verify_signature;
 use crate::message::{CarrierDraft, Content, Draft, Header, Message, Prior};
 use crate::stability::Subject;
@@ -27,6 +28,8 @@ pub struct Continuation {
     /// The `origin_seq` of its update.
     pub last_origin_seq: Option<Seq>,
     pub hold: Option<Hold>,
+    /// The roster versions in which this term has signed carriers.
+    pub carrier_chain_count: usize,
 }
 
 /// After a roster change, nothing is carried while a query may still show that it is stable.
@@ -39,7 +42,7 @@ pub struct Hold {
 
 impl Continuation {
     pub fn new(term: u32, roster_version: u16, hold: Option<Hold>) -> Self {
-        Self { term, roster_version, last_slot: None, last_origin_seq: None, hold }
+        Self { term, roster_version, last_slot: None, last_origin_seq: None, hold, carrier_chain_count: 0 }
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -241,10 +244,15 @@ impl Publisher {
 
     /// A carrier need not be durable, because no later process signs in its term. Its original must be, like any sent update.
     fn sign_carrier(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
-        let continuation = self.get_continuation(context).filter(|continuation| continuation.hold.is_none())?;
+        let mut continuation = self.get_continuation(context).filter(|continuation| continuation.hold.is_none())?;
         let (number, header) = self.outbox.iter_signed(continuation.last_origin_seq).next()?;
         if self.outbox.get(number).batch > durable_batch || self.is_awaiting_repair(context, number, header.reference())
         {
+            return None;
+        }
+        continuation.carrier_chain_count += usize::from(continuation.last_slot.is_none());
+        if continuation.carrier_chain_count > MAX_CARRIER_CHAINS {
+            self.start_fence(context);
             return None;
         }
         let original = self.read_original(context, number)?;
