@@ -25,11 +25,13 @@ The listing of the data directory decided it.
 
 ## Tests that changed
 
-| Test | Change | Reason |
-|---|---|---|
-| Console, "marks the messages that every peer pruned while the node was down" | Restarts the peers before the node returns. | The node got all 58 messages from the running peers, so it rightly had no gap. |
-| Console, "resumes with the origin of a renumbered record" | Its mock response has `Nuhaven-End-Cursor`. | It had never run against a node. |
-| `publishes_replies_whose_links_are_pruned` | The benchmark's client omits pruned links before its first request. | The 422 for an unknown link now takes 1 s. |
+The verdicts are model-labelled, by a model that wrote none of the changes. It read the console's tests and did not run them.
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| Console, "marks the messages that every peer pruned while the node was down" | Restarts the peers before the node returns. | The node got all 58 messages from the running peers, so it rightly had no gap. | As strict. It still requires a mark, and counts that equal the missing messages. |
+| Console, "resumes with the origin of a renumbered record" | Its mock response has `Nuhaven-End-Cursor`. | It had never run against a node. | As strict. A node sends that header, and no assertion changed. |
+| `publishes_replies_whose_links_are_pruned` | The benchmark's client omits pruned links before its first request. | The 422 for an unknown link now takes 1 s. | **Weakened.** `pruned_links` no longer implied a 422, and a false 404 alone dropped a link unnoticed. The oracle now judges each such 404, and `pruned_link_is_refused_and_leaves_the_key_unused` has the 422 and the retry. |
 
 ## Not explained
 

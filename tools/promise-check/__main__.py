@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 from promise_check.connection import Connection
+from promise_check.coverage import check_coverage
 from promise_check.federation import ROSTER_CHANGES, change_roster, load_nodes, prepare_federation, start_node
 from promise_check.local import DEFAULT_FAULT_KINDS, LOCAL_FAULT_KINDS, run_local
 from promise_check.partitions import is_in_namespace, run_in_namespace
@@ -79,6 +80,7 @@ def create_parser() -> argparse.ArgumentParser:
 
 def print_verdict(arguments: argparse.Namespace, faults: list[Fault]) -> int:
     write_schedule(arguments.record, faults)
+    check_coverage(arguments.record, faults, load_nodes(arguments.record))
     command = [arguments.oracle, arguments.record, *(["--json"] if arguments.json else [])]
     return subprocess.run(command, check=False).returncode
 

@@ -151,6 +151,23 @@ pub struct SignedMessage {
     pub update: Option<u32>,
 }
 
+/// A request for a node's status.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe {
+    pub start: Duration,
+    pub end: Duration,
+    pub outcome: ProbeOutcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProbeOutcome {
+    Ready,
+    /// The state is `recovering` or `cut_off`.
+    Unready,
+    NoAnswer,
+}
+
 /// What the clients of one honest node observed.
 #[derive(Clone, Debug, Default)]
 pub struct NodeHistory {
@@ -168,6 +185,10 @@ pub struct NodeHistory {
     pub accused: Vec<usize>,
     /// The oldest message in the stored log at, or just after, each of these ascending times.
     pub oldest_retained: Vec<(Duration, Id)>,
+    /// In time order.
+    pub probes: Vec<Probe>,
+    /// Each time at which the node has answered 404 for a message that it had delivered.
+    pub missing_ids: Vec<(Duration, Id)>,
 }
 
 /// A client that starts with an empty checkpoint, and moves between nodes with it.

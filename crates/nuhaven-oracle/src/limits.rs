@@ -137,7 +137,12 @@ impl Limits {
 
     /// Whether the schedule exceeds limit 2.
     pub fn may_lose_updates(&self) -> bool {
-        self.stranding_periods.iter().any(|period| !period.lost_senders.is_empty())
+        self.may_lose_updates_before(NEVER)
+    }
+
+    /// Whether the schedule exceeds limit 2 for an update that was first delivered before `time`.
+    pub(crate) fn may_lose_updates_before(&self, time: Duration) -> bool {
+        self.iter_strandings_before(time).any(|period| !period.lost_senders.is_empty())
     }
 
     /// Whether a carrier in the slot `seq` may renumber `message`, in a run that lasts until `end`.
@@ -149,17 +154,17 @@ impl Limits {
         first_version.is_some_and(|version| message.origin_seq.roster_version() < *version)
             || self.has_upgrade
             || self.senders.get(message.sender).is_none_or(has_cause)
-            || self.has_stranding_before(end.saturating_sub(STALL_TIMEOUT))
+            || self.iter_strandings_before(end.saturating_sub(STALL_TIMEOUT)).next().is_some()
     }
 
     /// Whether the delivered updates of `sender` must form one chain in a run that lasts until `end`.
     pub(crate) fn has_one_chain(&self, sender: usize, end: Duration) -> bool {
         self.senders.get(sender).is_some_and(|sender| !sender.may_fork && !sender.is_untrusted)
-            && !self.has_stranding_before(end.saturating_sub(ABANDONMENT_TIMEOUT))
+            && !self.may_lose_updates_before(end.saturating_sub(ABANDONMENT_TIMEOUT))
     }
 
-    fn has_stranding_before(&self, time: Duration) -> bool {
-        self.stranding_periods.iter().any(|period| *period.delivery_times.start() < time)
+    fn iter_strandings_before(&self, time: Duration) -> impl Iterator<Item = &Period> {
+        self.stranding_periods.iter().filter(move |period| *period.delivery_times.start() < time)
     }
 }
 

@@ -45,6 +45,8 @@ enum Line {
     OpenLog { node: usize, time: f64 },
     Stream { subscriber: usize, node: usize, start: f64, end: f64, outcome: StreamOutcome },
     OldestRetained { node: usize, time: f64, id: Id },
+    Probe { node: usize, start: f64, end: f64, outcome: ProbeOutcome },
+    MissingId { node: usize, time: f64, id: Id },
     Violation(Violation),
 }
 
@@ -164,6 +166,11 @@ impl RecordParser {
                 });
             }
             Line::OldestRetained { node, time, id } => self.get_node(node)?.oldest_retained.push((to_time(time)?, id)),
+            Line::Probe { node, start, end, outcome } => {
+                ensure!(start <= end, "start {start} exceeds end {end}");
+                self.get_node(node)?.probes.push(Probe { start: to_time(start)?, end: to_time(end)?, outcome })
+            }
+            Line::MissingId { node, time, id } => self.get_node(node)?.missing_ids.push((to_time(time)?, id)),
             Line::Violation(Violation { promise, message }) => self.history.violations.add(promise, message),
         }
         Ok(())
@@ -172,6 +179,13 @@ impl RecordParser {
     pub fn finish(mut self) -> Result<(Schedule, History)> {
         if self.history.nodes.iter().all(|node| node.iter_confirmations().next().is_none()) {
             bail!("the record has no saved update, so it shows nothing");
+        }
+        let has_pruned = |node: &NodeHistory| {
+            let mut times = node.oldest_retained.iter().rev().map(|(at, _)| *at);
+            times.any(|at| node.find_retained_start(&self.history.catalog, at) > Some(0))
+        };
+        if self.schedule.is_pruning && !self.history.nodes.iter().any(has_pruned) {
+            bail!("is_pruning relaxes several rules, but no oldest_retained line shows a pruned record");
         }
         self.history.nodes.iter_mut().for_each(|node| node.exchanges.sort_by_key(|exchange| exchange.end));
         self.history.subscribers = self.subscribers.into_values().collect();
@@ -213,9 +227,13 @@ mod tests {
         "first_roster": ["KEY"], "events": [[110, {"suspend": [0]}], [111, {"resume": [0]}]]}"#;
 
     fn check_lines(lines: &[&str]) -> Result<Vec<Promise>> {
+        check_record(SCHEDULE, lines)
+    }
+
+    fn check_record(schedule: &str, lines: &[&str]) -> Result<Vec<Promise>> {
         let key = ed25519_zebra::SigningKey::from([1; 32]);
         let public_key = hex::encode(ed25519_zebra::VerificationKeyBytes::from(&key));
-        let mut parser = RecordParser::new(&SCHEDULE.replace("KEY", &public_key))?;
+        let mut parser = RecordParser::new(&schedule.replace("KEY", &public_key))?;
         let (id, signature) = (Id([7; 32]), hex::encode(key.sign(&[7; 32]).to_bytes()));
         for line in lines {
             parser.add_line(&line.replace("ID", &id.to_string()).replace("SIGNATURE", &signature))?;
@@ -234,6 +252,13 @@ mod tests {
         assert_eq!(check_lines(&[exchange, delivery]).unwrap(), []);
         assert_eq!(check_lines(&[exchange, delivery, delivery]).unwrap(), [Promise::NoDuplicates]);
         assert_eq!(check_lines(&[exchange, delivery, open_log, delivery]).unwrap(), [Promise::Durability]);
+        let probe = r#"{"probe": {"node": 0, "start": 120, "end": 121, "outcome": "no_answer"}}"#;
+        assert_eq!(check_lines(&[exchange, delivery, probe]).unwrap(), [Promise::Liveness]);
+        let missing_id = r#"{"missing_id": {"node": 0, "time": 120, "id": "ID"}}"#;
+        assert_eq!(check_lines(&[exchange, delivery, missing_id]).unwrap(), [Promise::Durability]);
+        let oldest = r#"{"oldest_retained": {"node": 0, "time": 120, "id": "ID"}}"#;
+        let error = check_record(&SCHEDULE.replace("false", "true"), &[exchange, delivery, oldest]).unwrap_err();
+        assert!(error.to_string().contains("shows a pruned record"));
         assert!(check_lines(&[delivery]).unwrap_err().to_string().contains("no saved update"));
         let error = check_lines(&[&exchange.replace(r#""node": 0"#, r#""node": 1"#)]).unwrap_err();
         assert_eq!(error.to_string(), "node 1 is not below node_count 1");

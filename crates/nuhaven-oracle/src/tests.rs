@@ -34,6 +34,7 @@ struct Fixture {
     skipped_message: Option<usize>,
     /// The node, the messages and the outcome of each stream of one subscriber, from 30 s on.
     streams: Vec<(usize, Vec<usize>, StreamOutcome)>,
+    end_ms: u64,
 }
 
 fn to_time(milliseconds: u64) -> Duration {
@@ -74,8 +75,15 @@ impl Fixture {
         };
         let log = Vec::from_iter([100, 200, 300].into_iter().zip(messages.iter().map(to_record)));
         let nodes = (0..BYZANTINE).map(NodeHistory::new).collect();
-        let mut fixture =
-            Self { schedule, messages, nodes, logs: vec![log; BYZANTINE], skipped_message: None, streams: Vec::new() };
+        let mut fixture = Self {
+            schedule,
+            messages,
+            nodes,
+            logs: vec![log; BYZANTINE],
+            skipped_message: None,
+            streams: Vec::new(),
+            end_ms: 120_000,
+        };
         for (update, at) in [(FIRST, 10), (REPLY, 110), (SECOND, 120)] {
             fixture.add_response(update, at, Response::Pending(fixture.messages[update].id));
         }
@@ -134,7 +142,7 @@ impl Fixture {
     }
 
     fn build_history(&self) -> History {
-        let mut history = History { nodes: self.nodes.clone(), end: to_time(120_000), ..History::default() };
+        let mut history = History { nodes: self.nodes.clone(), end: to_time(self.end_ms), ..History::default() };
         for (node, lines) in history.nodes.iter_mut().zip(&self.logs) {
             for (at, line) in lines.clone() {
                 match line {
@@ -412,4 +420,89 @@ fn stream_from_a_checkpoint_is_the_log_without_the_received_records() {
     (fixture.skipped_message, fixture.streams) = (Some(FIRST), vec![(READER, vec![SECOND], Interrupted)]);
     fixture.assert_mutation(&[], |run| run.retain_from(READER, SECOND));
     fixture.assert_mutation(&[Checkpoints], |run| run.retain_from(READER, FIRST));
+}
+
+#[test]
+fn stranded_update_excuses_only_the_senders_that_depend_on_it() {
+    let mut fixture = Fixture::new();
+    fixture.logs[READER].truncate(SECOND);
+    fixture.revoke_members(350, &[0, 2, 3, 4]);
+    let add_pending_update = |run: &mut Fixture, links: Vec<Id>| {
+        run.schedule.updates.push(Update { at: Duration::ZERO, sender: 6, size: 10 });
+        let (start, end, response) = (to_time(400), to_time(401), Response::Pending(Id([7; 32])));
+        run.nodes[6].exchanges.push(Exchange { update: 3, links: Some(links), start, end, response });
+    };
+    fixture.assert_mutation(&[], |run| add_pending_update(run, vec![run.messages[SECOND].id]));
+    fixture.assert_mutation(&[Liveness], |run| add_pending_update(run, vec![run.messages[FIRST].id]));
+}
+
+#[test]
+fn limit_2_excuses_nothing_before_its_period() {
+    let mut fixture = Fixture::new();
+    fixture.logs[READER][SECOND].1 = Line::Gap(fixture.messages[SECOND].clone());
+    fixture.add_response(REPLY, 150, Response::Failed(Failure::UnknownLink));
+    fixture.assert_mutation(&[], |run| run.revoke_members(350, &[0, 2, 3, 4]));
+    fixture.assert_mutation(&[Gaps, Liveness], |run| run.revoke_members(60_000, &[0, 2, 3, 4]));
+}
+
+#[test]
+fn long_run_permits_a_fork_only_outside_limit_2() {
+    let mut fixture = Fixture::new();
+    fixture.end_ms = 700_000;
+    fixture.alter_everywhere(SECOND, |message| message.prev = None);
+    assert_eq!(fixture.assert_mutation(&[], |run| run.revoke_members(350, &[2, 3, 4, 6])).exceeded_limits, [2]);
+    // Growth may strand updates too, but their honest senders remain and carry them.
+    fixture.schedule.is_honest[BYZANTINE] = true;
+    let verdict = fixture.assert_mutation(&[NoReordering], |run| {
+        run.add_events(350, [Event::SignRoster(create_roster(0..NODE_COUNT + 20)), Event::ApplyRoster(READER)]);
+        run.schedule.is_honest.resize(NODE_COUNT + 20, true);
+    });
+    assert_eq!(verdict.exceeded_limits, [0; 0]);
+}
+
+#[test]
+fn record_is_late_only_below_a_gap_over_carriers() {
+    let mut fixture = Fixture::new();
+    fixture.add_gap();
+    fixture.revoke_members(60_000, &[]);
+    fixture.get_record(READER, SECOND).1.is_late = true;
+    fixture.assert_mutation(&[NoReordering], |_| {});
+    let carrier = sign_message(7, 0, Seq::new(2, 1 << 31, 0), None);
+    fixture.assert_mutation(&[], |run| run.logs[READER].insert(1, (29_000, Line::Gap(carrier))));
+}
+
+#[test]
+fn pruning_excuses_only_an_expired_key_or_a_pruned_link() {
+    let mut fixture = Fixture::new();
+    fixture.schedule.is_pruning = true;
+    let [unknown_outcome, unknown_link] = [Failure::OutcomeUnknown, Failure::UnknownLink].map(Response::Failed);
+    fixture.assert_mutation(&[], |run| run.add_response(REPLY, 150, unknown_link));
+    fixture.assert_mutation(&[Liveness], |run| run.add_response(SECOND, 150, unknown_link));
+    fixture.assert_mutation(&[Liveness], |run| run.nodes[1].exchanges[0].response = unknown_outcome);
+    fixture.add_response(REPLY, 300, Response::Saved(fixture.messages[REPLY].id));
+    fixture.assert_mutation(&[], |run| run.add_response(REPLY, 400, unknown_outcome));
+    fixture.assert_mutation(&[Idempotency], |run| run.add_response(REPLY, 400, unknown_link));
+}
+
+#[test]
+fn node_finds_what_it_has_not_pruned() {
+    let mut fixture = Fixture::new();
+    fixture.nodes[READER].missing_ids.push((to_time(1000), fixture.messages[REPLY].id));
+    fixture.assert_mutation(&[Durability], |_| {});
+    fixture.schedule.is_pruning = true;
+    fixture.assert_mutation(&[Durability], |run| run.retain_from(READER, REPLY));
+    fixture.assert_mutation(&[], |run| run.retain_from(READER, SECOND));
+}
+
+#[test]
+fn node_answers_and_is_ready_within_the_time_limit_of_its_return() {
+    let mut fixture = Fixture::new();
+    fixture.add_events(10_000, [Event::Suspend(vec![READER])]);
+    fixture.add_events(20_000, [Event::Resume(vec![READER])]);
+    for (outcome, promise) in [(ProbeOutcome::Unready, TotalityTime), (ProbeOutcome::NoAnswer, Liveness)] {
+        for (last_ms, expected) in [(24_999, &[][..]), (25_001, &[promise])] {
+            let probes = [15_000, last_ms].map(to_time).map(|at| Probe { start: at, end: at, outcome });
+            fixture.assert_mutation(expected, |run| run.nodes[READER].probes = probes.to_vec());
+        }
+    }
 }

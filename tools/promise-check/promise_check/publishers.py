@@ -165,12 +165,13 @@ class Publishers:
                 self.repeat_saved_key(connection, generator)
 
     def repeat_saved_key(self, connection: Connection, generator: random.Random) -> None:
-        """A key can expire only in a federation that prunes. In any other, it must refuse other content."""
+        """A node refuses other content under a key, unless that may have expired and the request hides its age."""
         with self.saved_lock:
             if not self.saved_publications:
                 return
             saved = generator.choice(self.saved_publications)
-        if self.is_pruning or generator.random() < 0.8:
+        may_be_new = self.is_pruning and not (self.workload.has_first_attempt and self.is_upgraded())
+        if may_be_new or generator.random() < 0.8:
             self.send_publication(connection, saved)
             return
         response = self.send_request(connection, replace(saved, may_queue=False), generator.randbytes(32))

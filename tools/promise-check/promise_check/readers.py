@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from .connection import NO_RESPONSE, TRANSPORT_ERRORS, Connection
+from .connection import NO_RESPONSE, TRANSPORT_ERRORS, Connection, Response
 from .federation import Node, load_nodes
 from .header import list_forged_fields, list_signed_links, parse_micros
 from .publishers import generate_payload
@@ -19,6 +19,7 @@ from .record import RecordWriter
 POLL_INTERVAL_SECONDS = 0.1
 INDEX_BIT_COUNT = 18
 MAX_RECORD_COUNT = 2**64 - 1
+OLDEST_RECORD_PATH = "/v1/deliveries?limit=1&payload=false"
 
 # {"node": index} for a cursor client, and {"subscriber": index} for a checkpoint client.
 Reader = dict[str, int]
@@ -185,20 +186,33 @@ class Readers:
         connection, subscriber = Connection(self.federation, self.node), len(self.nodes) + self.node.index
         return self.read_from_checkpoint(connection, subscriber, {}, "accept_gap=true")
 
+    def send_probe(self, connection: Connection, path: str) -> Response:
+        """Records a missing answer. The connection is persistent, so one request fails after each crash."""
+        start, response = time.time(), connection.send_request(path)
+        if response.status <= NO_RESPONSE:
+            self.writer.write_line("probe", node=self.node.index, start=start, end=time.time(), outcome="no_answer")
+        return response
+
     def run_prober(self) -> None:
         connection, is_pruning = Connection(self.federation, self.node), any(node.retention_mib for node in self.nodes)
         while not self.stopped.wait(POLL_INTERVAL_SECONDS):
-            start, status = time.time(), connection.send_request("/v1/status").body
+            start, status = time.time(), self.send_probe(connection, "/v1/status").body
             if not status:
                 self.cursor_connection.interrupt_read()
-            elif status.get("evidence_count"):
+                continue
+            outcome = "ready" if status.get("state") == "ready" else "unready"
+            self.writer.write_line("probe", node=self.node.index, start=start, end=time.time(), outcome=outcome)
+            if status.get("evidence_count"):
                 self.writer.write_violation("authenticity", f"{self.node.name} holds evidence against an honest member")
-            elif is_pruning:
-                if oldest_id := connection.send_request("/v1/deliveries?limit=1&payload=false").body.get("id"):
-                    self.writer.write_line("oldest_retained", node=self.node.index, time=start, id=oldest_id)
-            elif self.delivered_ids:
-                message_id = self.delivered_ids[-1]
-                response = connection.send_request(f"/v1/messages/{message_id}")
-                if response.status not in (200, 503) and response.status > NO_RESPONSE:
-                    message = f"{self.node.name} answered {response.status} for the delivered {message_id} at {start}"
-                    self.writer.write_violation("durability", message)
+            if is_pruning and (oldest_id := self.send_probe(connection, OLDEST_RECORD_PATH).body.get("id")):
+                self.writer.write_line("oldest_retained", node=self.node.index, time=start, id=oldest_id)
+            if self.delivered_ids:
+                self.look_up_message(connection, self.delivered_ids[-1])
+
+    def look_up_message(self, connection: Connection, message_id: str) -> None:
+        """The oracle judges a 404, because only a later observation shows what the node had pruned."""
+        status = self.send_probe(connection, f"/v1/messages/{message_id}").status
+        if status == 404:
+            self.writer.write_line("missing_id", node=self.node.index, time=time.time(), id=message_id)
+        elif status not in (200, 503) and status > NO_RESPONSE:
+            self.writer.write_violation("durability", f"{self.node.name} answered {status} for {message_id}")

@@ -174,12 +174,14 @@ async fn wait_for_link(host: &Host, node: &Node, link: u32) -> Option<u32> {
     }
 }
 
-/// A node accepts links only to messages that it retains.
+/// A node accepts links only to messages that it retains. The oracle checks that it has pruned each removed one.
 async fn remove_pruned_links(host: &Host, node: &Node, links: &mut Vec<String>) {
     for link in std::mem::take(links) {
         match node.client.get_payload(&link).await {
             Err(nuhaven_client::Error::Refused(problem)) if problem.status == 404 => {
-                host.client_counters.lock().add("pruned_links", 1)
+                host.client_counters.lock().add("pruned_links", 1);
+                let id = parse_id(&link).expect("a link is a formatted id");
+                node.observation.lock().history.missing_ids.push((host.get_elapsed(), id));
             }
             _ => links.push(link),
         }

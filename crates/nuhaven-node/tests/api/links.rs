@@ -6,6 +6,7 @@ use nuhaven_client::types::{Delivery, MessageState, Receipt};
 
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, wait_until};
 use crate::outbox::{create_request, get_entry, list_receipts, publish_text, wait_for_outcome};
+use crate::retries::prune_message;
 
 #[test]
 fn reply_waits_for_a_link_that_is_saved_elsewhere() {
@@ -54,6 +55,16 @@ fn link_that_no_member_knows_is_refused_long_before_the_timeout() {
     create_request(node, "detour", &format!("timeout_ms=3600000&link={UNKNOWN_ID}"))
         .expect_problem(422, "unknown_link");
     assert_eq!(list_receipts(node), []);
+}
+
+#[test]
+fn pruned_link_is_refused_and_leaves_the_key_unused() {
+    let network = Network::start(2, |node| node.config.retention.max_size_mib = 4);
+    let (node, cited_id) = (&network.nodes[0], network.nodes[1].publish("closed"));
+    node.wait_for_delivery(&cited_id);
+    prune_message(node, &cited_id);
+    create_request(node, "detour", &format!("timeout_ms=50000&link={cited_id}")).expect_problem(422, "unknown_link");
+    create_request(node, "detour", "timeout_ms=50000").expect_status(201);
 }
 
 /// Returns the outcome of a queued reply to a retained update, which is pruned before the node can sign the reply.

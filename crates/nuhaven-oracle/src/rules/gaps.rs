@@ -6,13 +6,12 @@ use super::Context;
 use crate::{GAP_DEADLINE, Gap, Log, NodeHistory, Promise, Violations};
 
 pub(super) fn check_gaps(context: &Context, node: usize, log: &Log, violations: &mut Violations) {
-    let may_lose_history = context.schedule.is_pruning || context.limits.may_lose_updates();
     // A restored backup has the gaps of an earlier log.
     for gap in log.gaps.iter().skip(log.pruned_gap_count).filter(|gap| gap.at >= log.opened_at) {
         let Gap { at, sender, first_seq, last_seq, .. } = gap;
         let subject = format_args!("node {node} reports a gap over {sender}/{first_seq:?} to {last_seq:?} at {at:.3?}");
         let mut earlier = log.deliveries[..gap.position].iter().map(|item| &context.messages[item.message as usize]);
-        if !may_lose_history {
+        if !context.schedule.is_pruning && !context.limits.may_lose_updates_before(*at) {
             violations.add(Promise::Gaps, format_args!("{subject}, although no node prunes"));
         } else if context.get_sender_limits(*sender).may_reuse_origin_seq {
             continue;

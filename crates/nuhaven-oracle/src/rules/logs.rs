@@ -44,6 +44,19 @@ pub(super) fn check_cursors(context: &Context, node: &NodeHistory, violations: &
     }
 }
 
+/// A node answers 404 for a message that it has delivered only if it no longer retains it.
+pub(super) fn check_missing_ids(context: &Context, node: &NodeHistory, violations: &mut Violations) {
+    for (at, id) in &node.missing_ids {
+        let (catalog, deliveries) = (&context.history.catalog, &node.get_log_at(*at).deliveries);
+        let retained = node.find_retained_start(catalog, *at).map_or(&[][..], |start| &deliveries[start..]);
+        if !context.schedule.is_pruning || retained.iter().any(|item| context.messages[item.message as usize].id == *id)
+        {
+            let text = format_args!("node {} answered 404 at {at:.3?} for {id:?}, which it has not pruned", node.node);
+            violations.add(Promise::Durability, text);
+        }
+    }
+}
+
 impl<'a> LogChecker<'a> {
     fn check_delivery(&mut self, index: usize, marks: &Marks) {
         let message = &self.context.messages[index];
@@ -98,8 +111,9 @@ impl<'a> LogChecker<'a> {
             return;
         }
         let has_gap = self.iter_earlier_gaps(message.sender).next().is_some();
+        let may_be_skipped = self.iter_earlier_gaps(message.sender).any(|gap| gap.may_contain(message));
         let may_be_late = !self.context.has_one_chain(message.sender)
-            || (has_gap && self.context.get_sender_limits(message.sender).may_be_late_after_gap);
+            || (may_be_skipped && self.context.get_sender_limits(message.sender).may_be_late_after_gap);
         if !may_be_late {
             let problem = if marks.is_late { "with the mark late" } else { "after a newer update of its sender" };
             self.add_violation(Promise::NoReordering, problem);

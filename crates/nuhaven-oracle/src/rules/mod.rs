@@ -1,5 +1,6 @@
 //! The rules, and the indexes that they share.
 
+mod availability;
 mod checkpoints;
 mod gaps;
 mod identity;
@@ -64,7 +65,9 @@ pub fn check_history(schedule: &Schedule, history: &History) -> Verdict {
             gaps::check_gaps(&context, node.node, log, &mut verdict.violations);
         }
         logs::check_cursors(&context, node, &mut verdict.violations);
-        publishing::check_requests(&context, node, totality.has_stranded_message(), &mut verdict);
+        logs::check_missing_ids(&context, node, &mut verdict.violations);
+        availability::check_answers(&context, node, &mut verdict.violations);
+        publishing::check_requests(&context, node, totality.depends_on_stranded_message(node), &mut verdict);
         totality.check_node(node, &mut verdict);
         verdict
     };

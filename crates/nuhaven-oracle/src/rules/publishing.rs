@@ -19,8 +19,8 @@ struct RequestChecker<'a> {
     violations: &'a mut Violations,
 }
 
-/// `has_stranded_message` tells that a message outside limit 2 has not spread, which blocks its dependents.
-pub(super) fn check_requests(context: &Context, node: &NodeHistory, has_stranded_message: bool, verdict: &mut Verdict) {
+/// `is_blocked` tells that the node's updates depend on a message outside limit 2 that has not spread.
+pub(super) fn check_requests(context: &Context, node: &NodeHistory, is_blocked: bool, verdict: &mut Verdict) {
     let is_data_loss = |event: &Event| matches!(event, Event::LoseDisk(id) | Event::DamageDisk(id) if *id == node.node);
     let data_losses = context.schedule.events.iter().filter(|(_, event)| is_data_loss(event)).map(|(at, _)| *at);
     let updates_by_id = node.exchanges.iter().filter_map(|exchange| Some((get_id(exchange)?, exchange.update)));
@@ -38,7 +38,7 @@ pub(super) fn check_requests(context: &Context, node: &NodeHistory, has_stranded
     for (&update, exchanges) in &exchanges_by_update {
         checker.check_responses(update, exchanges);
         if context.update_messages[update as usize].is_empty() {
-            match checker.find_obligation(exchanges).filter(|_| !has_stranded_message) {
+            match checker.find_obligation(exchanges).filter(|_| !is_blocked) {
                 Some(Exchange { end, response, .. }) => {
                     let text = format_args!(
                         "update {update} of node {} was {response:?} at {end:.3?}, and is never delivered",
@@ -84,7 +84,8 @@ impl RequestChecker<'_> {
             let conflict = match *response {
                 Response::Pending(_) if remembered_save.is_some() => remembered_save,
                 // A key that has expired gives `outcome_unknown`, which a recovering node defers by queuing the update.
-                Response::Queued(_) | Response::Failed(_) if !context.schedule.is_pruning => remembered_save,
+                Response::Queued(_) | Response::Failed(Failure::OutcomeUnknown) if context.schedule.is_pruning => None,
+                Response::Queued(_) | Response::Failed(_) => remembered_save,
                 Response::Pending(id) | Response::Saved(id) => {
                     // Another data directory may hold another pending message for the update, but must never save it.
                     let other_save = saved.filter(|_| matches!(response, Response::Saved(_)));
@@ -104,7 +105,7 @@ impl RequestChecker<'_> {
                 }
                 Response::Failed(failure) => {
                     signed = None;
-                    if !self.may_fail(failure, *end) {
+                    if !self.may_fail(failure, *end, exchanges) {
                         self.violations
                             .add(Promise::Liveness, format_args!("{subject}, without a fault that causes it"));
                     }
@@ -114,12 +115,16 @@ impl RequestChecker<'_> {
         }
     }
 
-    fn may_fail(&self, failure: Failure, at: Duration) -> bool {
+    fn may_fail(&self, failure: Failure, at: Duration, exchanges: &[(usize, &Exchange)]) -> bool {
         let (context, limits) = (self.context, self.context.get_sender_limits(self.node.node));
+        let has_links = exchanges.iter().any(|(_, exchange)| exchange.links.iter().flatten().next().is_some());
         let has_cause = match failure {
-            Failure::OutcomeUnknown | Failure::UnknownLink => {
-                context.schedule.is_pruning || context.limits.may_lose_updates()
+            Failure::OutcomeUnknown | Failure::UnknownLink if context.limits.may_lose_updates_before(at) => true,
+            // No key has expired before the first request.
+            Failure::OutcomeUnknown => {
+                context.schedule.is_pruning && exchanges[0].1.response != Response::Failed(failure)
             }
+            Failure::UnknownLink => context.schedule.is_pruning && has_links,
             Failure::Retired => limits.loses_key,
             Failure::Other => false,
         };

@@ -1,11 +1,13 @@
 //! Every reachable node delivers what one honest node has delivered, within a time limit.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{Context, Verdict};
 use crate::{
-    Exchange, GAP_DEADLINE, Log, NEVER, NodeHistory, Outage, Promise, Response, STALL_TIMEOUT, TOTALITY_LIMIT,
+    Exchange, GAP_DEADLINE, Log, NEVER, NodeHistory, Outage, Probe, ProbeOutcome, Promise, Response, STALL_TIMEOUT,
+    TOTALITY_LIMIT,
 };
 
 /// Bytes that live traffic takes on a link per payload byte.
@@ -30,7 +32,6 @@ pub(super) struct Totality<'a> {
     context: &'a Context<'a>,
     /// For each message, the time from which its limit runs.
     pub starts: Vec<Duration>,
-    has_stranded_message: bool,
 }
 
 /// Postpones `deadline` past each outage that starts before it. Each outage comes with its catch-up limit.
@@ -41,6 +42,19 @@ fn compute_deadline(mut deadline: Duration, outages: &[(Outage, Duration)]) -> D
         }
     }
     deadline
+}
+
+/// A node is `ready` again within the time that it has for a delivery.
+fn check_readiness(node: &NodeHistory, times: Range<Duration>, outages: &[(Outage, Duration)], verdict: &mut Verdict) {
+    let is_unready = |probe: &Probe| probe.outcome == ProbeOutcome::Unready && times.contains(&probe.start);
+    for probes in node.probes.split(|probe| !is_unready(probe)) {
+        if let [first, .., last] = probes
+            && last.start > compute_deadline(first.end + TOTALITY_LIMIT, outages)
+        {
+            let text = format_args!("node {} was not ready from {:.3?} to {:.3?}", node.node, first.end, last.start);
+            verdict.violations.add(Promise::TotalityTime, text);
+        }
+    }
 }
 
 /// Returns the end of the last interval with more than [`MAX_OFFLINE_FRACTION`] of the members offline.
@@ -77,7 +91,7 @@ impl<'a> Totality<'a> {
         }
 
         // A message outside the limits has no deadline. Those of its descendants run from the time when it has spread.
-        let (mut blocked_until, mut has_stranded_message) = (vec![Duration::ZERO; context.messages.len()], false);
+        let mut blocked_until = vec![Duration::ZERO; context.messages.len()];
         let mut starts = Vec::new();
         for (index, message) in context.messages.iter().enumerate() {
             let (first_time, dependencies) = (context.first_times[index], context.dependencies[index].iter().flatten());
@@ -90,7 +104,6 @@ impl<'a> Totality<'a> {
                 let is_lost = period.lost_senders.contains(&message.sender);
                 let carried_at = if is_lost { NEVER } else { period.last_event_at + STALL_TIMEOUT };
                 (start, is_outside_limits) = (start.max(carried_at.min(spread_times[index])), true);
-                has_stranded_message |= start == NEVER;
             }
             if id_counts.get(&(message.sender, message.origin_seq)).is_some_and(|count| *count > 1) {
                 start = start.max(spread_times[index]);
@@ -100,12 +113,16 @@ impl<'a> Totality<'a> {
                 if accused.contains(&message.sender) { last_mass_outage_end } else { Duration::ZERO };
             starts.push(first_time.max(start).max(equivocation_end));
         }
-        Self { context, starts, has_stranded_message }
+        Self { context, starts }
     }
 
-    /// Whether a message outside limit 2 has not reached every node.
-    pub fn has_stranded_message(&self) -> bool {
-        self.has_stranded_message
+    /// Whether `node` has sent or cited a message outside limit 2 that has not reached every node, or a descendant of one.
+    pub fn depends_on_stranded_message(&self, node: &NodeHistory) -> bool {
+        let Context { messages, history, limits, .. } = self.context;
+        let links = node.exchanges.iter().flat_map(|exchange| exchange.links.iter().flatten());
+        let cited = links.filter_map(|id| Some(history.catalog.find_index(id)? as usize));
+        let own = (0..messages.len()).filter(|&index| messages[index].sender == node.node);
+        limits.may_lose_updates() && own.chain(cited).any(|index| self.starts[index] == NEVER)
     }
 
     pub fn check_node(&self, node: &NodeHistory, verdict: &mut Verdict) {
@@ -168,6 +185,8 @@ impl<'a> Totality<'a> {
         if self.compute_spare_speed(node, Duration::ZERO, context.schedule.duration.max(TOTALITY_LIMIT)) <= 0.0 {
             return;
         }
+
+        check_readiness(observed, log.opened_at..closed_at, &limits, verdict);
 
         let saved_ids =
             std::cell::LazyCell::new(|| HashSet::<_>::from_iter(observed.iter_confirmations().map(|(_, id)| id)));
