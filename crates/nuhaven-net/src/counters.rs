@@ -4,6 +4,8 @@ use std::{net::SocketAddr, time::Duration};
 
 use nuhaven_proto::types::Class;
 
+use crate::wire::CLASSES;
+
 /// Totals of one direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
@@ -11,9 +13,9 @@ pub struct Traffic {
     pub wire_bytes: u64,
     pub datagrams: u64,
     /// Complete packets, indexed by `Class as usize`.
-    pub class_packets: [u64; 5],
+    pub class_packets: [u64; CLASSES.len()],
     /// Bytes of complete packets, without transport overhead, indexed by `Class as usize`.
-    pub class_bytes: [u64; 5],
+    pub class_bytes: [u64; CLASSES.len()],
 }
 
 impl Traffic {

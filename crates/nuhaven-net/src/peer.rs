@@ -230,7 +230,7 @@ impl Peer {
         let lane = Lane::from_packet(class, packet.len());
         self.queues.push_packet(context, lane, packet);
         // A returning peer pulls what it has missed, and queued copies would take its downlink.
-        if lane == Lane::Push
+        if LaneSet::RELAYED.contains(lane)
             && self.sessions[0].as_ref().is_some_and(|session| session.channel.liveness.is_timed_out())
             && context.now >= self.last_received + UNREACHABLE_DELAY
         {

@@ -8,7 +8,7 @@ use nuhaven_proto::types::Class;
 use crate::context::Context;
 
 /// Limits by lane.
-const MAX_PEER_BYTES: [usize; LANES.len()] = [256 << 10, 1 << 20, 2 << 20, 8 << 20, 8 << 20, 4 << 20];
+const MAX_PEER_BYTES: [usize; LANES.len()] = [256 << 10, 1 << 20, 2 << 20, 8 << 20, 8 << 20, 8 << 20, 4 << 20];
 /// Memory that is charged for a packet on top of its bytes.
 pub const ENTRY_OVERHEAD: usize = 64;
 /// The largest `Control` packet that is sent without repair. It fits in one datagram at the initial MTU.
@@ -30,11 +30,13 @@ pub enum Lane {
     SmallControl,
     LargeControl,
     Inject,
+    Shard,
     Push,
     Pull,
 }
 
-pub const LANES: [Lane; 6] = [Lane::Vote, Lane::SmallControl, Lane::LargeControl, Lane::Inject, Lane::Push, Lane::Pull];
+pub const LANES: [Lane; 7] =
+    [Lane::Vote, Lane::SmallControl, Lane::LargeControl, Lane::Inject, Lane::Shard, Lane::Push, Lane::Pull];
 
 impl Lane {
     pub fn from_packet(class: Class, size: usize) -> Self {
@@ -43,13 +45,15 @@ impl Lane {
             Class::Control if size <= MAX_SMALL_CONTROL_SIZE => Self::SmallControl,
             Class::Control => Self::LargeControl,
             Class::Inject => Self::Inject,
+            Class::Shard => Self::Shard,
             Class::Push => Self::Push,
             Class::Pull => Self::Pull,
         }
     }
 
     pub fn to_class(self) -> Class {
-        [Class::Vote, Class::Control, Class::Control, Class::Inject, Class::Push, Class::Pull][self as usize]
+        [Class::Vote, Class::Control, Class::Control, Class::Inject, Class::Shard, Class::Push, Class::Pull]
+            [self as usize]
     }
 }
 
@@ -62,7 +66,9 @@ impl LaneSet {
     /// The lanes that are sent once, outside the congestion window.
     pub const UNSEQUENCED: Self = Self::VOTE.with(Lane::SmallControl);
     pub const SEQUENCED: Self = Self::MESSAGES.with(Lane::LargeControl);
-    pub const MESSAGES: Self = Self(0).with(Lane::Inject).with(Lane::Push).with(Lane::Pull);
+    pub const MESSAGES: Self = Self::RELAYED.with(Lane::Inject).with(Lane::Pull);
+    /// The lanes that a peer can replace by pulls.
+    pub const RELAYED: Self = Self(0).with(Lane::Shard).with(Lane::Push);
 
     pub const fn with(self, lane: Lane) -> Self {
         Self(self.0 | 1 << lane as u8)

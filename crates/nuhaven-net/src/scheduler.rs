@@ -7,9 +7,9 @@ use nuhaven_proto::types::MemberId;
 use crate::context::Context;
 use crate::queue::{LANES, Lane, LaneSet};
 
-/// Virtual time per byte, by lane. On a saturated uplink, the lanes get shares of 32 : 32 : 2 : 2 : 2 : 1. With strict
-/// priority, an uplink that is too slow for the votes would carry no message at all.
-const LANE_COSTS: [u64; LANES.len()] = [1, 1, 16, 16, 16, 32];
+/// Virtual time per byte, by lane. On a saturated uplink, the lanes get shares of 32 : 32 : 2 : 2 : 2 : 2 : 1. With
+/// strict priority, an uplink that is too slow for the votes would carry no message at all.
+const LANE_COSTS: [u64; LANES.len()] = [1, 1, 16, 16, 16, 16, 32];
 /// The token bucket holds this much transmission time.
 const BURST_SECONDS: f64 = 0.02;
 /// It holds this much while packets wait, or a busy process that flushes less often would lose part of its uplink.

@@ -47,7 +47,7 @@ pub const KIND_SIZE: usize = 1;
 pub const PREFIX_SIZE: usize = 12;
 pub const WHOLE_HEADER_SIZE: usize = 3;
 pub const FRAGMENT_HEADER_SIZE: usize = 11;
-pub const CLASSES: [Class; 5] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull];
+pub const CLASSES: [Class; 6] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull, Class::Shard];
 
 pub const UNSEQUENCED: u8 = 0;
 pub const SEQUENCED: u8 = 1;

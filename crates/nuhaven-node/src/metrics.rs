@@ -17,7 +17,7 @@ use crate::driver::Snapshot;
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PUBLISH_BUCKET_SECONDS: [f64; 10] = [0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 10.0];
 /// Indexed by `Class as usize`.
-const CLASS_NAMES: [&str; 5] = ["vote", "control", "inject", "push", "pull"];
+const CLASS_NAMES: [&str; 6] = ["vote", "control", "inject", "push", "pull", "shard"];
 
 type LabeledFamily<Value, Metric> = Family<[(&'static str, Value); 1], Metric>;
 

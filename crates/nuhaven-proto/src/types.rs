@@ -229,6 +229,8 @@ pub enum Class {
     Push,
     /// An encoded message that the receiver requested.
     Pull,
+    /// Erasure-coded parts of messages. They are scheduled after [`Self::Inject`], and get no parity.
+    Shard,
 }
 
 /// A packet for the transport to send.

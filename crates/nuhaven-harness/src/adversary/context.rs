@@ -292,7 +292,7 @@ impl Context {
     pub fn send_unless_helpful(&mut self, transmit: Transmit) {
         let counter = match transmit.class {
             Class::Vote => "dropped_vote_frames",
-            Class::Inject | Class::Push | Class::Pull => "dropped_payloads",
+            Class::Inject | Class::Push | Class::Pull | Class::Shard => "dropped_payloads",
             Class::Control => match Packet::decode(&transmit.bytes) {
                 Some(
                     Packet::MergedFrame(_)

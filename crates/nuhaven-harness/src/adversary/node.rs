@@ -182,7 +182,7 @@ impl Protocol for ByzantineNode {
             return context.counters.increment("ignored_packets");
         }
         match class {
-            Class::Vote => {}
+            Class::Vote | Class::Shard => {}
             Class::Control => {
                 let Some(packet) = Packet::decode(&bytes) else { return };
                 context.handle_request(peer, &packet);

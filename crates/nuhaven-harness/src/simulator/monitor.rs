@@ -273,6 +273,7 @@ impl Monitor {
                 Some(_) => {}
                 None => self.add_violation(Promise::Liveness, format_args!("sent a malformed control packet")),
             },
+            Class::Shard => {}
             Class::Inject | Class::Push | Class::Pull => {
                 let Some(sent) = decode_own_header(self.member, transmit) else { return };
                 // Only the original of a carrier must be durable, because no later process signs in the carrier's term.

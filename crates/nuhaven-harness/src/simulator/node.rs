@@ -33,7 +33,7 @@ use crate::scenario::derive_seed;
 const MAX_OPERATIONS_BEFORE_CRASH: u64 = 8;
 /// As in `run`, a node is configured with this percentage of its uplink's speed.
 const PACING_PERCENT: u64 = 95;
-const CLASS_NAMES: [&str; 5] = ["vote", "control", "inject", "push", "pull"];
+const CLASS_NAMES: [&str; 6] = ["vote", "control", "inject", "push", "pull", "shard"];
 
 pub struct Process {
     pub protocol: Box<dyn Protocol>,

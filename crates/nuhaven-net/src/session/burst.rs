@@ -3,7 +3,7 @@
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::parity;
-use crate::queue::{ENTRY_OVERHEAD, LaneSet, PeerQueues};
+use crate::queue::{ENTRY_OVERHEAD, Lane, LaneSet, PeerQueues};
 use crate::scheduler::Turn;
 use crate::sender::Sender;
 use crate::wire::{self, FRAGMENT_HEADER_SIZE, Prefix};
@@ -22,12 +22,18 @@ pub fn send_burst(
 ) {
     let max_capacity = channel.get_capacity() - wire::PREFIX_SIZE;
     let overhead = channel.path_mtu.mtu - max_capacity;
-    let frame_bytes = queues.count_bytes(turn.lanes) + sender.count_unsent_bytes(LaneSet::ALL)
-        - queues.count_packets(turn.lanes) * (ENTRY_OVERHEAD - FRAGMENT_HEADER_SIZE);
+    let count_frame_bytes = |lanes: LaneSet| {
+        let queued_lanes = lanes.intersection(turn.lanes);
+        queues.count_bytes(queued_lanes) + sender.count_unsent_bytes(lanes)
+            - queues.count_packets(queued_lanes) * (ENTRY_OVERHEAD - FRAGMENT_HEADER_SIZE)
+    };
+    let frame_bytes = count_frame_bytes(LaneSet::ALL);
     // Each datagram may start with the rest of a packet, which needs a further header.
     let datagram_count = frame_bytes.div_ceil(max_capacity - FRAGMENT_HEADER_SIZE);
     channel.path_mtu.is_limiting |= datagram_count > 1;
+    // Shards are erasure-coded already.
     let needs_parity = context.now < context.parity_until
+        && count_frame_bytes(LaneSet::default().with(Lane::Shard)) == 0
         && max_capacity <= parity::MAX_BODY_SIZE
         && !sender.is_limited_by_path(frame_bytes)
         && datagram_count.min(turn.quantum / max_capacity + 1) >= parity::MIN_BURST_SIZE;

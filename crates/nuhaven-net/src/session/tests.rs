@@ -91,7 +91,7 @@ fn generate_plaintext(random: &mut ChaCha8Rng, sequence: u32) -> Vec<u8> {
             [0, 20, 300, MAX_PACKET_SIZE - random.random_range(0..50), PACKET.len()][random.random_range(0..5)];
         let offset = random.random_range(0..=packet_size);
         let bytes = &PACKET[offset..packet_size.min(offset + random.random_range(0..200))];
-        let (class, packet_id) = (CLASSES[random.random_range(0..5)], floor);
+        let (class, packet_id) = (CLASSES[random.random_range(0..CLASSES.len())], floor);
         Frame { class, packet_id, packet_size, offset, bytes }.write_to(&mut output);
     }
     output

@@ -109,6 +109,22 @@ fn tail_loss_is_repaired_in_one_round_trip_and_enables_parity() {
 }
 
 #[test]
+fn shards_follow_injected_messages_and_are_repaired_without_parity() {
+    let mut network = Network::new_connected(2, Config::default());
+    let [shard, message] = [Class::Shard, Class::Inject].map(|class| network.send_packet(0, 1, class, 350));
+    network.run_for(1000);
+    assert!(network.delivered.drain(..).eq([message, shard]));
+    // The first loss enables parity.
+    for _ in 0..2 {
+        network.lose_datagram(10);
+        let shard = network.send_packet(0, 1, Class::Shard, 65_536);
+        network.run_for(1000);
+        assert!(network.delivered.drain(..).eq([shard]));
+    }
+    assert_eq!((network.get_counters(0).retransmitted_datagrams, network.get_counters(1).recovered_datagrams), (2, 0));
+}
+
+#[test]
 fn unresponsive_peer_costs_bounded_traffic_and_memory() {
     let mut network = Network::new_connected(2, Config::default());
     network.lock_medium().loss_probability = 1.0;

@@ -485,6 +485,7 @@ impl Protocol for Engine {
         self.liveness.record_packet(now.monotonic, peer);
         match class {
             _ if peer == self.member_id => {}
+            Class::Shard => {}
             Class::Vote => self.handle_frame(peer, bytes),
             Class::Control => self.handle_control(peer, &bytes),
             Class::Inject | Class::Push | Class::Pull => {
