@@ -46,7 +46,7 @@ The first replacement of S2 retried the retained update first, and read one node
 
 The oracle has a rule for each promise of the brief. These parts of [Promises](../docs/promises.md) have only scripted tests: "a slow node delays no other", 422 for other content if nodes prune,
 "prunes only at its limits", no "not found" during a recovery in the simulator, "a revoked key cannot publish" beyond the signature's roster version, and no confirmation after a failed write.
-Of the old checks, [three more](oracle.md#what-the-python-checker-had-and-the-oracle-lacks) are lost. The 5 s until `ready` and the check that a listed fault happened have no reason in the design.
+Of the old checks, [three more](oracle.md#checks-of-the-python-checker-that-the-oracle-had-lost) were lost, and have since been restored. The 5 s until `ready` and the check that a listed fault happened have no reason in the design.
 
 ## What the rules cover
 

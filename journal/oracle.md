@@ -25,7 +25,7 @@ while every recorded roster change under load gave updates a second id. The simu
 | Its executable in the promise check: 10 nodes, 150 messages/s, 25 s, with a kill, a partition, a pause and a wipe | No violation |
 | The same with 20 nodes, 500 messages/s, 200 s, 19 one-member changes, 6 partitions and 6 wipes | 48,116 `no_duplicates`, 306 `idempotency`, 91 `no_reordering`, 296 `checkpoints`, and more that follow from the aliases |
 
-To repeat the last row, build `nuhaven` at ddf6299, and run the second command of [the promise check](../docs/oracle.md#the-promise-check) with that `--binary` and `--no-first-attempt`.
+To repeat the last row, build `nuhaven` at ddf6299, and run the second command of [the promise check](../docs/oracle.md#the-promise-check) with that `--binary`, `--no-first-attempt`, `--duration 220` and `--fault-interval 3.5`.
 
 ## What it found in the new engine
 
@@ -57,10 +57,36 @@ Each of these rejected a correct run, and the rule was changed to what the API d
   A member that serves nothing does cause one.
 - The oracle uses the thread pool of rayon, and the schedules blocked all its threads while they waited. Each schedule now has a pool of its own.
 
-## What the Python checker had, and the oracle lacks
+## Audit of the exemptions
 
-- A limit of 5 s until a restarted node is `ready`. The limits for its deliveries and for its own updates remain, and it must be `ready` at the end.
-- `availability` and `coverage`: an outage without a listed fault, a listed crash that no client saw, and small retention that pruned nothing.
-- With pruning, the check of a 404 against what that node had pruned, and of other content under a live key. Both run only without pruning.
+It is model-labelled, by a model that had written none of the oracle. The question for each exemption was whether it can hide a loss or a wrong answer. Each narrowed rule has a unit test.
 
-The p99 of 2 s was missing too, until [the check of the changed tests](changed-tests-one-id.md) restored it.
+| Exemption | Verdict |
+|---|---|
+| With pruning, any failure could follow `saved` (the third loosened rule) | **Hid a wrong answer.** In 6 of the seeds 0 to 229, the retry of a saved reply got `unknown_link`, which says that nothing was published. The node had checked the pruned link before the key horizon. Now only `queued` and `outcome_unknown` may follow |
+| Pruning excused both failures for every update | `unknown_link` needs a link, and `outcome_unknown` an earlier request |
+| Limit 2: one stranded message lifted liveness for all | Could hide a loss. It now excuses only the senders that have sent or cited it, or a descendant |
+| Limit 2: gaps and failures throughout the run | Only from the start of that period |
+| After 10 minutes, any period with few holders permitted every fork | Could hide a repeat, in a run that reported no exceeded limit. It now needs limit 2 |
+| Limit 4: `late` after any gap of the sender | Only below a gap over carriers. One chain of carriers suffices, unlike in the design, as the product has shown |
+| Renumbering under limit 4 or after a stall | Kept. The id, the order and one id per `seq` are still checked |
+| Limit 2 for status 410, the publish limit and final health; any failure after a data loss | Kept. Each is a delay or an explicit error |
+| A subscriber's `links` | Kept. The link must still be earlier in its log, or inside its gap |
+| `pending` with another id after a data loss | Kept. A second `saved` id or a second delivery is still a violation |
+| The stall timeout after a steep step | Kept. The update is due later, but is still due |
+| An entry for an unanswered request | Kept. The size and the links of its message must still match |
+
+Of those 230 schedules, the other 223 that finished passed; seed 81 reached a CPU limit of 90 s.
+
+## Checks of the Python checker that the oracle had lost
+
+| Check | Now |
+|---|---|
+| 5 s until a node is `ready` | The prober's states are in the record. The limit is that of a delivery, so it grows with the backlog and with pruning |
+| An outage without a listed fault | A violation of liveness, unless the node is suspended, has started within 5 s, or is no member |
+| A listed crash that no client saw; a small retention that pruned nothing | The record is invalid, since both relax rules. The counts of replies and checkpoint streams are only printed |
+| A 404 with pruning | Compared with the node's next oldest record |
+| Other content under a key with pruning | The request states `first_attempt`, so it must be refused even if the key has expired |
+| The p99 of 2 s | [Restored earlier](changed-tests-one-id.md) |
+
+One run of eb39fb9 passed them: 10 nodes, 150 messages/s for 100 s, with pruning, 5 roster changes and 2 disk losses. It had 402 unanswered and 189 unready probes, and no 404, so only unit tests have exercised that comparison.
