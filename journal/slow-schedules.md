@@ -54,3 +54,12 @@ Rejected: ending floods during a long partition, which would weaken the attack, 
 `random_schedules_keep_every_promise` once failed without any output. The threads of rayon's global pool inherit the output capture of the test that starts them,
 so a panic on one is printed into the buffer of another test, which is discarded if that test passes. The test now has its own pool, and `Schedule::run` returns
 a panic as an error with its seed and message.
+
+## What the series from seed 1,000,000 found
+
+| Seed | Violation | Cause and fix |
+|---|---|---|
+| 1001173 | One update under two ids | Two steps of the clock hid the [key horizon](key-horizon.md#dating-the-horizon). |
+| 1001801 | A sender stalled | It restarted after its log had pruned its delivered carriers, and before its next query for stability. It could not tell which updates the stable slots held, and carried them again to members that had pruned them. A sender with unstable carriers now asks at each delivery. |
+
+That stall needs a retention below the time to stability. If a log still prunes a carrier first, only the renumbering after 60 s ends it. Storing each carrier's original in the sender's state would close that case, and was not built.

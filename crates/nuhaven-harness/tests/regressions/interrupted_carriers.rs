@@ -39,6 +39,28 @@ fn carrier_waits_for_the_sync_of_its_original() {
     run.finish(&[]);
 }
 
+/// Members that have pruned an update do not echo its carrier, so the sender must not carry it again.
+#[test]
+fn sender_publishes_after_a_restart_that_follows_the_pruning_of_its_carrier() {
+    let mut run = Script::new(5).with_retention(1000, &[]).start_run();
+    run.publish_update(SENDER);
+    run.run_for(1000);
+    run.apply_operations(&[Partition], &[SENDER]);
+    let carried = [(); 2].map(|()| run.publish_update(SENDER));
+    run.run_for(100);
+    change_roster_everywhere(&mut run);
+    run.apply_operations(&[Heal], &[]);
+    run.wait_until(TOTALITY_MS, 50, |run| run.list_publications(SENDER).contains(&carried[1]));
+    assert!(run.get_publication(SENDER, carried[1]).header.is_carrier(), "precondition: the update is carried");
+    let id = run.list_updates(SENDER).last().unwrap().id;
+    run.wait_until(TOTALITY_MS, 50, |run| (0..5).all(|node| !run.is_retained(node, id)));
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    let next = run.publish_update(SENDER);
+    run.run_for(TOTALITY_MS);
+    run.assert_saved(SENDER, &[next]);
+    run.finish(&[4]);
+}
+
 /// A full disk ends the log at each of its syncs in turn.
 #[test]
 fn thread_keeps_its_ids_after_an_interruption_at_any_sync() {

@@ -43,7 +43,9 @@ impl Publisher {
         let now = context.now.monotonic;
         let is_urgent = !matches!(self.phase, Phase::Signing(Continuation { hold: None, .. }))
             || self.flight.needs_stability(context.echo_window)
-            || self.find_overdue(now).is_some();
+            || self.find_overdue(now).is_some()
+            // After a restart, only the log tells which update a stable carrier holds, and it may prune that carrier.
+            || !self.carriers.is_empty();
         if now >= self.queried_at + QUERY_INTERVAL
             || (is_urgent
                 && self.queried_slots.first() != self.list_candidates(context).first()
