@@ -140,9 +140,10 @@ impl Queries {
         if has_voter_room && is_committed {
             self.admitted_round_at = Some(now);
         }
-        // The voters' tips are beyond what this node may pull, so no frame binds their votes. One chain can use up the limit
-        // on voters, and such chains then share its packets instead of waiting for a round each.
-        let shares_round = is_pull_optional && self.admitted_round_at == Some(now);
+        // No frame binds the votes at tips beyond what this node may pull, and none reports a floor. One chain can use up the
+        // limit on voters, and such chains then share its packets instead of waiting for a round each.
+        let may_be_pruned = stall.is_pruned || (is_committed && stall.first_missing.is_some() && !is_fetching);
+        let shares_round = (is_pull_optional || may_be_pruned) && self.admitted_round_at == Some(now);
         if !self.bucket.try_take(now, Rate::new(per_second, per_second / 2.0), 0.0) || !(has_voter_room || shares_round)
         {
             chain_queries.sample_due_at = chain_queries
@@ -398,10 +399,10 @@ mod tests {
     }
 
     /// Returns how many of 20 committed chains each round queries, in a sample above the burst of voters.
-    fn count_queried_chains(voted: u32) -> Vec<usize> {
+    fn count_queried_chains(voted: u32, stored_count: usize) -> Vec<usize> {
         let (mut node, mut queries, limits) = (TestNode::new(1000), Queries::default(), create_limits(1000));
         for head in (1..=20).map(|sender| create_slot(sender, 1, 0)) {
-            node.store_headers(&create_chain(head, None, 1, 0));
+            node.store_headers(&create_chain(head, None, 1, 0)[..stored_count]);
             node.broadcast.raise_ends(head, Ends { voted, committed: 1, delivered: 0 });
         }
         node.apply_rules();
@@ -419,10 +420,15 @@ mod tests {
 
     #[test]
     fn chains_with_unbound_backlogs_share_a_round_of_queries() {
-        let [without_backlog, with_backlog] = [1, 800].map(count_queried_chains);
+        let [without_backlog, with_backlog] = [1, 800].map(|voted| count_queried_chains(voted, 1));
         assert!(without_backlog.contains(&0), "precondition: the limit on voters refuses a round");
         assert_eq!(without_backlog.iter().max(), Some(&1));
         assert_eq!(with_backlog, Vec::from_iter(without_backlog.iter().map(|chain_count| 20 * chain_count)));
+    }
+
+    #[test]
+    fn chains_whose_heads_are_refused_share_a_round_of_queries() {
+        assert_eq!(count_queried_chains(1, 0).iter().max(), Some(&20));
     }
 
     fn is_unconfirmed_after_answers(floor: Option<Floor>) -> bool {
