@@ -71,6 +71,16 @@ It then delivered the update from its own receive buffer. Its denial stood for t
 | The holder announces what it gets | It would have to store every member's searches. |
 | **Ask again every second, with what the passes leave of the rate limit** | No gap waits longer, and a range that a holder is serving costs nothing. |
 
+## Returning nodes that were late
+
+| Schedule | Cause | Result |
+|---|---|---|
+| 12176, 107 members | Only a query reports a floor. Queries are limited to 300 voters per second, and one chain used up a round, so searches started at three chains per second. | Chains whose messages are refused or pruned share the packets of a round. The oracle's totality time fell from 8.5 s to 0.1 s. |
+| 901160, 4 members | A holder behind 14 kB/s served until 10.7 s after the node's return, partly from a simulated queue that outlives its partition. The rule requires that wait, and the oracle forbids it. | Open. Awaiting such a holder correctly raised the miss from 0.5 s to 9.2 s. |
+
+M75 has another cause. A restarted sender needs a quorum that has delivered its last slot (S3) or holds every unrecorded original up to its tip (F3), and a searching node can do neither.
+A timeout on the first would only move the wait to the second, and the fence's safety rests on that one.
+
 ## Working space
 
 The engine's shares followed `max_size_mib`, so a small limit made a catch-up slow (M19). They now follow the [working space](working-space.md). In the simulated case of M19, a wiped node with 8 MiB took 6.7 s for about 38 MB,
