@@ -105,6 +105,7 @@ impl Client {
         read_json(self.get_message_resource(id, "?header=true").await?).await
     }
 
+    /// The node expands a compressed payload.
     pub async fn get_payload(&self, id: &str) -> Result<Bytes> {
         Ok(self.get_message_resource(id, "/payload").await?.bytes().await?)
     }

@@ -31,6 +31,9 @@ pub enum Error {
     Failed { id: String, problem: Box<Problem> },
     #[error("the response is not from a compatible Nuhaven node: {0}")]
     InvalidResponse(String),
+    /// One payload cannot be compressed or expanded within the limits.
+    #[error(transparent)]
+    InvalidPayload(#[from] crate::PayloadError),
 }
 
 impl Error {
@@ -45,7 +48,7 @@ impl Error {
     /// Whether the node may have executed the request.
     pub fn is_outcome_unknown(&self) -> bool {
         match self {
-            Self::InvalidArgument(_) => false,
+            Self::InvalidArgument(_) | Self::InvalidPayload(_) => false,
             // A proxy answers with 502, 503 or 504 if it has lost the node's response. Only the node's 503 has a code.
             Self::Refused(problem) => problem.status >= 500 && (problem.status != 503 || problem.code.is_empty()),
             Self::Transport(error) => !error.is_connect(),
@@ -73,7 +76,9 @@ impl Error {
             Self::Transport(error) => !is_tls_error(error),
             Self::OutcomeUnknown { cause, .. } => cause.is_transient(),
             Self::Silent(_) | Self::StreamClosed | Self::Pending(_) => true,
-            Self::InvalidArgument(_) | Self::InvalidResponse(_) | Self::Failed { .. } => false,
+            Self::InvalidArgument(_) | Self::InvalidResponse(_) | Self::InvalidPayload(_) | Self::Failed { .. } => {
+                false
+            }
         }
     }
 }

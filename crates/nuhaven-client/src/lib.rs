@@ -19,10 +19,12 @@
 //! # }
 //! ```
 
+mod attributes;
 mod checkpoint;
 mod client;
 mod error;
 mod filter;
+mod payload;
 mod publish;
 mod stream;
 mod subscription;
@@ -34,6 +36,7 @@ pub use client::Client;
 pub use error::{Error, Result};
 pub use filter::Filter;
 pub use nuhaven_proto::roster::SignedRoster;
+pub use payload::{MAX_EXPANDED_SIZE, PayloadError, compress_payload, expand_payload};
 pub use publish::{Publication, generate_idempotency_key};
 pub use stream::{DeliveryStream, Start, StreamOptions};
 pub use subscription::{Event, Subscription, SubscriptionOptions};

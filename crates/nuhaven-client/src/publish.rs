@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use jiff::Timestamp;
+use nuhaven_proto::message::{MAX_PAYLOAD_SIZE, PayloadEncoding};
 use reqwest::{Method, header::HeaderValue};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{RESPONSE_TIMEOUT, read_json, send_request};
-use crate::types::{MAX_PUBLISH_TIMEOUT_MS, MessageState, Receipt};
-use crate::{Client, Error, Result};
+use crate::types::{MAX_PUBLISH_TIMEOUT_MS, MessageState, Receipt, UpdateAttributes};
+use crate::{Client, Error, Result, compress_payload};
 
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(MAX_PUBLISH_TIMEOUT_MS);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -22,6 +23,7 @@ pub struct Publication {
     /// Ids of delivered messages, or of updates in the node's outbox, that every node must deliver before this one.
     pub links: Vec<String>,
     pub content_type: Option<String>,
+    pub attributes: UpdateAttributes,
     /// A repeated request with the same key at the same node returns the first request's message.
     pub idempotency_key: Option<String>,
     /// When the first request with `idempotency_key` was sent, RFC 3339. A node that may have forgotten the key since
@@ -34,17 +36,27 @@ pub struct Publication {
 }
 
 impl Publication {
-    /// Creates a request without links, content type and idempotency key, with a `timeout` of 10 seconds.
+    /// Creates a request without links, content type, attributes and idempotency key, with a `timeout` of 10 seconds.
     pub fn new(payload: impl Into<Bytes>) -> Self {
         Self {
             payload: payload.into(),
             links: Vec::new(),
             content_type: None,
+            attributes: UpdateAttributes::default(),
             idempotency_key: None,
             first_attempt: None,
             timeout: Duration::from_secs(10),
             queue: false,
         }
+    }
+
+    /// Compresses a payload that exceeds `MAX_PAYLOAD_SIZE` and has no `payload_encoding`.
+    pub fn compress_if_oversized(&mut self) -> Result<()> {
+        if self.payload.len() > MAX_PAYLOAD_SIZE && self.attributes.payload_encoding.is_none() {
+            self.payload = compress_payload(&self.payload)?.into();
+            self.attributes.payload_encoding = Some(PayloadEncoding::Gzip);
+        }
+        Ok(())
     }
 }
 
@@ -61,6 +73,7 @@ impl Client {
             .query(&[("timeout_ms", publication.timeout.as_millis().to_string())])
             .query(&[("first_attempt", &publication.first_attempt)])
             .query(&publication.links.iter().map(|link| ("link", link)).collect::<Vec<_>>())
+            .query(&publication.attributes.list_parameters())
             .timeout(publication.timeout.saturating_add(RESPONSE_TIMEOUT))
             // The HTTP library omits this header for an empty body, and a node requires it.
             .header("Content-Length", publication.payload.len())

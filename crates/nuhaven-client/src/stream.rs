@@ -19,6 +19,7 @@ const UPLOAD_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The first record of a stream.
 #[derive(Clone, Debug, Default)]
+#[expect(clippy::large_enum_variant, reason = "a stream has one")]
 pub enum Start {
     /// The oldest record that the node retains.
     #[default]
@@ -93,15 +94,12 @@ impl Client {
                 .query(&[("accept_gap", Some(options.accept_gap)), ("ancestors", options.ancestors.then_some(true))])
                 .json(&checkpoint.without_filter()),
         };
-        let Filter { senders, content_types, since, until } = &options.filter;
         let request = request
             .query(&[
                 ("follow", options.follow && !matches!(start, Start::Before(_))),
                 ("aliases", options.aliases.unwrap_or(true)),
             ])
-            .query(&senders.iter().map(|name| ("sender", name)).collect::<Vec<_>>())
-            .query(&content_types.iter().map(|name| ("content_type", name)).collect::<Vec<_>>())
-            .query(&[("since", since), ("until", until)]);
+            .query(&options.filter.list_parameters());
         open_stream(self, request, &options).await
     }
 
@@ -202,6 +200,11 @@ impl Delivery {
         let encoded = self.payload.as_ref();
         let encoded = encoded.ok_or_else(|| Error::InvalidArgument("the record was read with payload=false".into()))?;
         base64_simd::STANDARD.decode_to_vec(encoded).map_err(|_| Error::InvalidResponse("payload is not base64".into()))
+    }
+
+    /// Like [`Self::decode_payload`], but also expands a compressed payload, to at most 1 MiB.
+    pub fn expand_payload(&self) -> Result<Vec<u8>> {
+        Ok(crate::expand_payload(&self.decode_payload()?, self.attributes.payload_encoding)?.into_owned())
     }
 }
 

@@ -48,6 +48,7 @@ impl SubscriptionOptions {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most values are deliveries, and a box would add an allocation to each")]
 pub enum Event {
     Delivery(Delivery),
     /// Messages that the current node will never deliver. Another node may retain them.

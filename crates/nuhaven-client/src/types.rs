@@ -2,9 +2,11 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
+pub use nuhaven_proto::message::{BoundingBox, Circle, PayloadEncoding, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use crate::attributes::UpdateAttributes;
 pub use crate::checkpoint::{AncestorsMark, Checkpoint, LastSeen};
 
 /// `seq >> SEQ_INDEX_BITS` identifies a sender's incarnation.
@@ -111,6 +113,8 @@ pub struct OutboxEntry {
     pub content_type: String,
     /// Payload size in bytes.
     pub size: usize,
+    #[serde(flatten)]
+    pub attributes: UpdateAttributes,
     /// Standard base64. Absent in a list.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payload: Option<String>,
@@ -144,6 +148,8 @@ pub struct Delivery {
     pub content_type: String,
     /// Payload size in bytes.
     pub size: usize,
+    #[serde(flatten)]
+    pub attributes: UpdateAttributes,
     /// Set if the message was delivered after a newer message of its sender.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub late: bool,
@@ -231,6 +237,7 @@ pub struct Progress {
 /// One line of the delivery stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "most values are deliveries, and a box would add an allocation to each")]
 pub enum StreamLine {
     Heartbeat(Heartbeat),
     /// Only [`StreamLine::parse`] tells it from [`StreamLine::Heartbeat`].

@@ -8,7 +8,7 @@ use nuhaven_proto::roster::{RosterError, RosterHistory, SignedRoster};
 use nuhaven_proto::types::Seq;
 use nuhaven_proto::verify::{BatchVerifier, Verifier};
 
-use crate::types::Delivery;
+use crate::types::{Delivery, UpdateAttributes};
 use crate::{Client, Error};
 
 #[derive(Debug, thiserror::Error)]
@@ -120,6 +120,11 @@ impl Delivery {
         check_field("timestamp", self.timestamp == format!("{:.6}", convert_timestamp(header.timestamp_micros())))?;
         check_field("content_type", self.content_type == get_content_type(header.content_type()))?;
         check_field("size", self.size == header.payload_size())?;
+        let [shown, signed] =
+            [&self.attributes, &header.attribute_values().into()].map(UpdateAttributes::list_parameters);
+        for parameter @ (name, _) in shown.iter().chain(&signed) {
+            check_field(name, shown.contains(parameter) && signed.contains(parameter))?;
+        }
         if self.payload.is_some() {
             let is_signed = |payload: Vec<u8>| blake3::hash(&payload) == header.payload_hash();
             check_field("payload", self.decode_payload().is_ok_and(is_signed))?;

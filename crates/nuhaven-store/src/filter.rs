@@ -1,6 +1,6 @@
 //! Which entries a search returns.
 
-use nuhaven_proto::message::Header;
+use nuhaven_proto::message::{AttributeFilter, Header};
 use nuhaven_proto::storage::DeliveryNotes;
 use nuhaven_proto::types::{MemberId, MessageId};
 
@@ -18,6 +18,7 @@ pub struct Filter {
     pub until_micros: Option<u64>,
     /// Only verified links count.
     pub cited_ids: Vec<MessageId>,
+    pub attributes: AttributeFilter,
 }
 
 impl Filter {
@@ -34,7 +35,7 @@ impl Filter {
             && self.until_micros.is_none_or(|until| header.timestamp_micros() < until)
     }
 
-    /// A gap matches any content type and time, because its messages may have.
+    /// A gap matches any content type, time and attributes, because its messages may have.
     pub fn matches(&self, body: &EntryBody) -> bool {
         let has_sender = |sender| self.senders.is_empty() || self.senders.contains(&sender);
         let Delivery { header, notes, .. } = match body {
@@ -46,6 +47,7 @@ impl Filter {
             && self.matches_timestamp(header)
             && (self.content_types.is_empty() || self.content_types.iter().any(has_type))
             && (self.cited_ids.is_empty() || iter_cited_ids(header, notes).any(|id| self.cited_ids.contains(&id)))
+            && (self.attributes.is_empty() || self.attributes.matches(&header.attribute_values()))
     }
 }
 

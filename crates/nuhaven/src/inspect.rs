@@ -14,7 +14,7 @@ use crate::record::print_record;
 pub struct GetArguments {
     /// The message id, 64 hex digits.
     id: String,
-    /// Print only the payload: byte for byte to a file or pipe, escaped to a terminal.
+    /// Print only the payload, expanded if it is compressed: byte for byte to a file or pipe, escaped to a terminal.
     #[arg(long, conflicts_with = "json")]
     payload: bool,
     #[command(flatten)]
@@ -30,7 +30,7 @@ pub async fn print_message(arguments: GetArguments, json: bool) -> Result<()> {
         return write_bytes(&client.get_payload(&arguments.id).await?);
     }
     let delivery = client.get_message(&arguments.id).await?;
-    let payload = delivery.decode_payload()?;
+    let payload = delivery.expand_payload()?;
     let text = decode_text(&payload, &delivery.content_type).unwrap_or_else(|| String::from_utf8_lossy(&payload));
     print_text(&escape_lines(&text, ""))
 }

@@ -1,5 +1,6 @@
 //! The `nuhaven` binary: the node, its client commands and the authority commands.
 
+mod attributes;
 mod connection;
 mod history;
 mod inspect;

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::connection::NodeArguments;
 use crate::output::{escape_line, format_table, print_diagnostic, print_json, print_text};
-use crate::record::format_payload;
+use crate::record::{format_attributes, format_payload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -108,13 +108,14 @@ async fn print_outbox(client: &Client, json: bool) -> Result<()> {
 }
 
 fn format_entry(entry: &OutboxEntry) -> Result<String> {
-    let OutboxEntry { receipt, timestamp, links, content_type, size, payload } = entry;
+    let OutboxEntry { receipt, timestamp, links, content_type, size, attributes, payload } = entry;
     let Receipt { id, sender, .. } = receipt;
     let mut lines = vec![
         format!("{timestamp}  {id}  {sender}  {size} bytes  {content_type}"),
         format!("  state: {}", describe_state(receipt)),
     ];
+    lines.extend(format_attributes(attributes));
     lines.extend(links.iter().map(|link| format!("  link: {link}")));
     Ok(lines.iter().map(|line| escape_line(line)).collect::<Vec<_>>().join("\n")
-        + &format_payload(payload.as_deref(), content_type)?)
+        + &format_payload(payload.as_deref(), content_type, attributes)?)
 }

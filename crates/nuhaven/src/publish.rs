@@ -5,17 +5,21 @@ use std::time::{Duration, Instant};
 use std::{fs::File, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use nuhaven_client::{Publication, generate_idempotency_key, types::MessageState};
+use nuhaven_client::types::MessageState;
+use nuhaven_client::{MAX_EXPANDED_SIZE, Publication, compress_payload, expand_payload, generate_idempotency_key};
 use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
 
+use crate::attributes::AttributeArguments;
 use crate::connection::NodeArguments;
 use crate::media_type::guess_content_type;
 use crate::outbox::{describe_state, wait_for_outcome};
 use crate::output::{escape_line, print_diagnostic, print_json, print_text};
 
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// File with the payload, at most 65,536 bytes. Without it, or with -, standard input is read.
+    /// File with the payload, at most 65,536 bytes, or 1 MiB if gzip reduces it to that. Without it, or with -, standard input is read.
     file: Option<PathBuf>,
     /// Id of a delivered message, or of an update in this node's outbox, that this one cites. Repeatable.
     #[arg(long = "link", value_name = "ID")]
@@ -36,6 +40,8 @@ pub struct Arguments {
     #[arg(long)]
     no_queue: bool,
     #[command(flatten)]
+    attributes: AttributeArguments,
+    #[command(flatten)]
     node: NodeArguments,
 }
 
@@ -43,21 +49,31 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let client = arguments.node.connect_publisher(arguments.idempotency_key.is_some())?;
     let file = arguments.file.filter(|path| path.as_os_str() != "-");
     let payload = read_payload(file.as_ref())?;
+    let attributes = arguments.attributes.into_attributes();
+    let file_encoding = attributes.payload_encoding.filter(|_| payload.starts_with(&GZIP_MAGIC));
+    let content = expand_payload(&payload, file_encoding)?;
+    // The type of `map.geojson.gz` is that of `map.geojson`.
+    let content_path = file.map(|path| {
+        if file_encoding.is_some() && path.extension() == Some("gz".as_ref()) { path.with_extension("") } else { path }
+    });
     let content_type =
-        arguments.content_type.unwrap_or_else(|| guess_content_type(file.as_deref(), &payload).to_owned());
+        arguments.content_type.unwrap_or_else(|| guess_content_type(content_path.as_deref(), &content).to_owned());
+    let payload = if attributes.payload_encoding == file_encoding { payload } else { compress_payload(&content)? };
     let key = arguments.idempotency_key.unwrap_or_else(generate_idempotency_key);
     let first_attempt = arguments.first_attempt.clone().unwrap_or_else(|| jiff::Timestamp::now().to_string());
     let retry_advice =
         format!("to retry without a duplicate, pass --idempotency-key {key} --first-attempt {first_attempt}");
-    let publication = Publication {
+    let mut publication = Publication {
         payload: payload.into(),
         links: arguments.links,
         content_type: Some(content_type),
+        attributes,
         idempotency_key: Some(key),
         first_attempt: arguments.first_attempt,
         timeout: Duration::from_millis(arguments.timeout_ms),
         queue: !arguments.no_queue,
     };
+    publication.compress_if_oversized()?;
     let start = Instant::now();
     let mut receipt = match client.publish_with_retry(&publication).await {
         Err(error) if error.problem().is_some_and(|problem| problem.permanent) => {
@@ -96,7 +112,7 @@ fn read_payload(file: Option<&PathBuf>) -> Result<Vec<u8>> {
         Some(path) => {
             let file = File::open(path).with_context(|| format!("cannot read payload file {path:?}"))?;
             let size = file.metadata()?.len();
-            ensure!(size <= MAX_PAYLOAD_SIZE as u64, "payload_size {size} exceeds max_payload_size {MAX_PAYLOAD_SIZE}");
+            ensure!(size <= MAX_EXPANDED_SIZE as u64, "payload_size {size} {}", describe_size_limits());
             Box::new(file)
         }
         None => {
@@ -107,8 +123,14 @@ fn read_payload(file: Option<&PathBuf>) -> Result<Vec<u8>> {
         }
     };
     let mut payload = Vec::new();
-    reader.take(MAX_PAYLOAD_SIZE as u64 + 1).read_to_end(&mut payload).context("cannot read the payload")?;
+    reader.take(MAX_EXPANDED_SIZE as u64 + 1).read_to_end(&mut payload).context("cannot read the payload")?;
     let size = payload.len();
-    ensure!(size <= MAX_PAYLOAD_SIZE, "payload_size of at least {size} exceeds max_payload_size {MAX_PAYLOAD_SIZE}");
+    ensure!(size <= MAX_EXPANDED_SIZE, "payload_size of at least {size} {}", describe_size_limits());
     Ok(payload)
+}
+
+fn describe_size_limits() -> String {
+    format!(
+        "exceeds max_payload_size {MAX_PAYLOAD_SIZE}, and max_expanded_size {MAX_EXPANDED_SIZE} of a compressed payload"
+    )
 }

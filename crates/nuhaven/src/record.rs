@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result};
 use jiff::{SignedDuration, Timestamp};
-use nuhaven_client::types::{Alias, Delivery, Gap, StreamLine};
+use nuhaven_client::expand_payload;
+use nuhaven_client::types::{Alias, Delivery, Gap, StreamLine, UpdateAttributes};
 
 use crate::media_type::decode_text;
 use crate::output::{buffer_bytes, escape_line, escape_lines, format_json};
@@ -40,9 +41,18 @@ pub fn get_cursor(line: &StreamLine) -> Option<&str> {
     }
 }
 
+pub fn format_attributes(attributes: &UpdateAttributes) -> impl Iterator<Item = String> + use<> {
+    attributes.list_parameters().into_iter().map(|(name, value)| format!("  {name}: {value}"))
+}
+
 /// Returns the lines that show a base64 `payload`, each preceded by a line break.
-pub fn format_payload(payload: Option<&str>, content_type: &str) -> Result<String> {
-    let payload = base64_simd::STANDARD.decode_to_vec(payload.unwrap_or_default()).context("payload is not base64")?;
+pub fn format_payload(payload: Option<&str>, content_type: &str, attributes: &UpdateAttributes) -> Result<String> {
+    let Some(payload) = payload else { return Ok(String::new()) };
+    let payload = base64_simd::STANDARD.decode_to_vec(payload).context("payload is not base64")?;
+    let payload = match expand_payload(&payload, attributes.payload_encoding) {
+        Ok(content) => content,
+        Err(error) => return Ok(format!("\n  invalid payload: {error}")),
+    };
     Ok(match decode_text(&payload, content_type) {
         Some(text) if text.is_empty() => String::new(),
         Some(text) => format!("\n{PAYLOAD_PREFIX}{}", escape_lines(&text, PAYLOAD_PREFIX)),
@@ -58,6 +68,7 @@ fn is_delayed(delivery: &Delivery) -> bool {
 fn format_delivery(delivery: &Delivery) -> Result<String> {
     let Delivery { delivered_at, sender, id, content_type, size, .. } = delivery;
     let mut lines = vec![format!("{delivered_at}  {id}  {sender}  {size} bytes  {content_type}")];
+    lines.extend(format_attributes(&delivery.attributes));
     lines.extend(is_delayed(delivery).then(|| format!("  delayed: written at {}", delivery.timestamp)));
     lines.extend(delivery.links.iter().map(|link| format!("  link: {link}")));
     lines.extend(delivery.unverified_links.iter().map(|link| format!("  unverified link: {link}")));
@@ -69,7 +80,7 @@ fn format_delivery(delivery: &Delivery) -> Result<String> {
     );
     lines.extend(delivery.late.then(|| "  late: delivered after newer messages of this sender".to_owned()));
     let text = lines.iter().map(|line| escape_line(line)).collect::<Vec<_>>().join("\n");
-    Ok(text + &format_payload(delivery.payload.as_deref(), content_type)?)
+    Ok(text + &format_payload(delivery.payload.as_deref(), content_type, &delivery.attributes)?)
 }
 
 #[cfg(test)]

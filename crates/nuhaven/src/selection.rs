@@ -1,6 +1,7 @@
 //! The options that select records and their fields.
 
 use jiff::{Span, Timestamp, tz::TimeZone};
+use nuhaven_client::types::{BoundingBox, Circle, Priority};
 use nuhaven_client::{Filter, parse_unix_micros};
 
 #[derive(clap::Args)]
@@ -18,6 +19,18 @@ pub struct FilterArguments {
     /// Only messages written before this time.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<TimeBound>,
+    /// Only updates with this subject, such as road/9 or 'road/*'. A * stands for any text. Repeatable.
+    #[arg(long = "subject", value_name = "PATTERN")]
+    subjects: Vec<String>,
+    /// Only updates of this priority or a higher one: routine, important or urgent.
+    #[arg(long, value_name = "NAME")]
+    min_priority: Option<Priority>,
+    /// Only updates that apply in this area, in degrees. An update without a bbox applies everywhere.
+    #[arg(long, value_name = "WEST,SOUTH,EAST,NORTH", allow_hyphen_values = true)]
+    bbox: Option<BoundingBox>,
+    /// Only updates that apply within this distance of a point.
+    #[arg(long, value_name = "LATITUDE,LONGITUDE,METERS", allow_hyphen_values = true)]
+    near: Option<Circle>,
 }
 
 #[derive(Clone)]
@@ -34,9 +47,18 @@ impl FilterArguments {
     }
 
     pub fn into_filter(self) -> Filter {
-        let Self { senders, content_types, since, until } = self;
+        let Self { senders, content_types, since, until, subjects, min_priority, bbox, near } = self;
         let [since, until] = [since, until].map(|bound| Some(bound?.time));
-        Filter { senders, content_types, since, until }
+        Filter {
+            senders,
+            content_types,
+            since,
+            until,
+            subjects,
+            min_priority: min_priority.unwrap_or_default(),
+            bbox,
+            near,
+        }
     }
 }
 

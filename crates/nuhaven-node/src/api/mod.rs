@@ -1,5 +1,6 @@
 //! The HTTP API: routes, and the state that their handlers share.
 
+mod attribute_parameters;
 mod auth;
 mod body;
 mod deliveries;

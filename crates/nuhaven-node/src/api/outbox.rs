@@ -133,6 +133,7 @@ fn create_saved_entry(header: &Header) -> engine::OutboxEntry {
         timestamp_micros: header.timestamp_micros(),
         link_ids: header.links().map(|link| link.id).collect(),
         content_type: header.content_type().to_owned(),
+        attributes: header.attributes(),
         payload_size: header.payload_size(),
     }
 }
@@ -144,6 +145,7 @@ fn describe_entry(api: &Api, entry: &engine::OutboxEntry) -> OutboxEntry {
         links: entry.link_ids.iter().map(ToString::to_string).collect(),
         content_type: get_content_type(&entry.content_type).to_owned(),
         size: entry.payload_size,
+        attributes: entry.attributes.decode().into(),
         payload: None,
     }
 }

@@ -13,6 +13,7 @@ use nuhaven_proto::engine::{Link, PublishRequest, UpdateState, UpdateStatus};
 use nuhaven_proto::message::{MAX_LINK_COUNT, MAX_PAYLOAD_SIZE, MessageError, OutboxId};
 use nuhaven_proto::types::{KeyHash, MessageId};
 
+use super::attribute_parameters::{AttributeParameters, check_payload_encoding};
 use super::body::BodyLimit;
 use super::outbox::create_receipt;
 use super::request::{Query, create_parameter_error, parse_id};
@@ -31,6 +32,7 @@ const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYL
         ("timeout_ms" = Option<u64>, Query, description = "How long to wait for cited messages and for `saved`; default 10000"),
         ("queue" = Option<bool>, Query, description = "Let a recovering node store the update and sign it later; default false"),
         ("first_attempt" = Option<String>, Query, description = "For a retry, the RFC 3339 time of the first request with its Idempotency-Key"),
+        AttributeParameters,
         ("Content-Encoding" = Option<String>, Header, description = "`gzip` or `deflate`; the decompressed body is the payload"),
         ("Idempotency-Key" = Option<String>, Header, description = "A retry with this key and token returns the same message"),
     ),
@@ -58,6 +60,7 @@ pub async fn publish_message(
     let timeout_ms = query.take_one("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
     let may_queue = query.take_one("queue")?.unwrap_or(false);
     let first_attempt: Option<String> = query.take_one("first_attempt")?;
+    let attributes = AttributeParameters::take_from(&mut query)?.encode()?;
     query.reject_unknown()?;
     if timeout_ms > MAX_PUBLISH_TIMEOUT_MS {
         return Err(create_parameter_error(format!(
@@ -72,6 +75,7 @@ pub async fn publish_message(
         return Err(create_parameter_error("first_attempt needs the Idempotency-Key of that attempt"));
     }
     let payload = PAYLOAD_LIMIT.read_body(&headers, body).await?;
+    check_payload_encoding(&attributes, &payload).await?;
     let (start, timeout) = (Instant::now(), Duration::from_millis(timeout_ms));
     let _protection = caller.connection.protect();
     let request = PublishRequest {
@@ -79,7 +83,7 @@ pub async fn publish_message(
         bare_key_hash: key.map(KeyHash::from_key),
         links: resolve_links(&api, link_ids).await?,
         content_type: String::from_utf8_lossy(content_type.unwrap_or_default()).into_owned(),
-        attributes: Default::default(),
+        attributes,
         payload,
         first_attempt_micros,
         may_queue,

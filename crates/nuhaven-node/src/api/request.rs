@@ -5,6 +5,7 @@ use std::{fmt::Display, str::FromStr};
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
 use nuhaven_proto::types::MessageId;
+use percent_encoding::percent_decode_str;
 
 use super::{ApiError, ApiResult};
 
@@ -40,7 +41,12 @@ impl<S: Sync> FromRequestParts<S> for Query {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        let pairs = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
+        let query = parts.uri.query().unwrap_or_default();
+        // The parser would replace invalid bytes, and the node would sign a text that the client has not sent.
+        if let Some(pair) = query.split('&').find(|pair| percent_decode_str(pair).decode_utf8().is_err()) {
+            return Err(create_parameter_error(format!("query parameter {pair:?} is not percent-encoded UTF-8")));
+        }
+        let pairs = form_urlencoded::parse(query.as_bytes());
         Ok(Self { pairs: pairs.into_owned().collect(), known_names: Vec::new() })
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::http::HeaderMap;
 use nuhaven_client::parse_unix_micros;
 use nuhaven_client::types::{END_LINE_HEADER, END_LINE_MEDIA_TYPE};
+use nuhaven_proto::message::{AttributeFilter, BoundingBox, Circle, Priority, check_subject_pattern};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::Filter;
@@ -73,6 +74,18 @@ pub struct FilterParameters {
     since: Option<String>,
     /// Only messages whose `timestamp` is before this RFC 3339 time
     until: Option<String>,
+    /// Only these subjects, such as `road/9` or `road/*`, at most 256; a `*` stands for any text
+    #[param(required = false)]
+    subject: Vec<String>,
+    /// Only this priority and higher ones: `routine`, `important` or `urgent`
+    #[param(value_type = Option<String>)]
+    min_priority: Option<Priority>,
+    /// Only updates that apply in this area: `WEST,SOUTH,EAST,NORTH` in degrees
+    #[param(value_type = Option<String>)]
+    bbox: Option<BoundingBox>,
+    /// Only updates that apply within this distance of a point: `LATITUDE,LONGITUDE,METERS`
+    #[param(value_type = Option<String>)]
+    near: Option<Circle>,
 }
 
 impl FilterParameters {
@@ -87,12 +100,17 @@ impl FilterParameters {
         Ok(Self {
             sender: take_list("sender")?,
             content_type: take_list("content_type")?,
+            subject: take_list("subject")?,
             since: query.take_one("since")?,
             until: query.take_one("until")?,
+            min_priority: query.take_one("min_priority")?,
+            bbox: query.take_one("bbox")?,
+            near: query.take_one("near")?,
         })
     }
 
     pub fn into_filter(self, is_recovering: bool, roster: &Roster) -> ApiResult<Option<Arc<Filter>>> {
+        self.subject.iter().try_for_each(|pattern| check_subject_pattern(pattern)).map_err(create_parameter_error)?;
         let mut filter = Filter {
             senders: self
                 .sender
@@ -104,6 +122,12 @@ impl FilterParameters {
             since_micros: self.since.map(|text| parse_time("since", &text)).transpose()?,
             until_micros: self.until.map(|text| parse_time("until", &text)).transpose()?,
             cited_ids: Vec::new(),
+            attributes: AttributeFilter {
+                subjects: self.subject,
+                min_priority: self.min_priority.unwrap_or_default(),
+                bbox: self.bbox,
+                near: self.near,
+            },
         };
         // A record shows an empty content type as `application/octet-stream`.
         let is_default_type =
@@ -144,6 +168,6 @@ pub fn parse_time(name: &str, text: &str) -> ApiResult<u64> {
 }
 
 /// A query string decodes an unescaped `+`, as in `application/geo+json` or `05:00:00+01:00`, to a space.
-fn restore_plus_signs(text: &str) -> String {
+pub fn restore_plus_signs(text: &str) -> String {
     text.trim().replace(' ', "+")
 }

@@ -6,7 +6,7 @@ use std::{borrow::Cow, io::Write};
 
 use jiff::fmt::temporal::DateTimePrinter;
 pub use nuhaven_client::{convert_timestamp as to_timestamp, get_content_type};
-use nuhaven_proto::message::Header;
+use nuhaven_proto::message::{AttributeValues, Header};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef};
 use nuhaven_store::{Cursor, Delivery, ReadError};
@@ -68,6 +68,7 @@ impl DeliveryWriter {
         json.write_raw(r#","signature":"#).write_hex(&header.signature());
         json.write_raw(r#","content_type":"#).write_value(&get_content_type(header.content_type()));
         json.write_raw(r#","size":"#).write_value(&header.payload_size());
+        json.write_attributes(header.attribute_values());
         if notes.is_late {
             json.write_raw(r#","late":true"#);
         }
@@ -116,6 +117,25 @@ impl JsonWriter<'_> {
     pub fn write_cursor(&mut self, cursor: Cursor) -> &mut Self {
         write!(self.0, "{cursor}").expect(INFALLIBLE);
         self
+    }
+
+    fn write_attributes(&mut self, values: AttributeValues<'_>) {
+        let AttributeValues { subject, cancel, expires_micros, priority, bbox, file_name, payload_encoding } = values;
+        self.write_optional_field(r#","subject":"#, subject);
+        self.write_optional_field(r#","cancel":"#, cancel.then_some(true));
+        if let Some(micros) = expires_micros {
+            write!(self.0, r#","expires":"{}""#, to_timestamp(micros)).expect(INFALLIBLE);
+        }
+        self.write_optional_field(r#","priority":"#, (!priority.is_routine()).then_some(priority));
+        self.write_optional_field(r#","bbox":"#, bbox);
+        self.write_optional_field(r#","file_name":"#, file_name);
+        self.write_optional_field(r#","payload_encoding":"#, payload_encoding);
+    }
+
+    fn write_optional_field(&mut self, prefix: &str, value: Option<impl Serialize>) {
+        if let Some(value) = value {
+            self.write_raw(prefix).write_value(&value);
+        }
     }
 
     fn write_hex<const SIZE: usize>(&mut self, bytes: &[u8; SIZE]) {

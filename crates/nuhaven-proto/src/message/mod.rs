@@ -39,7 +39,10 @@ mod attributes;
 mod draft;
 mod outbox_id;
 
-pub use attributes::{Attributes, MAX_ATTRIBUTES_SIZE};
+pub use attributes::{
+    AttributeError, AttributeFilter, AttributeValues, Attributes, BoundingBox, Circle, MAX_ATTRIBUTES_SIZE,
+    MAX_FILE_NAME_SIZE, MAX_SUBJECT_SIZE, PayloadEncoding, Priority, check_subject_pattern, matches_subject,
+};
 use bytes::Bytes;
 pub use draft::{CarrierDraft, Content, Draft, Prior};
 pub use outbox_id::OutboxId;
@@ -282,6 +285,11 @@ impl Header {
 
     pub fn attributes(&self) -> Attributes {
         Attributes::from_valid(self.bytes.slice_ref(self.get_original().attributes()))
+    }
+
+    #[inline]
+    pub fn attribute_values(&self) -> AttributeValues<'_> {
+        AttributeValues::decode(self.get_original().attributes())
     }
 
     /// Printable ASCII, possibly empty.

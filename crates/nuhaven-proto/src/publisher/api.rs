@@ -72,6 +72,7 @@ pub struct OutboxEntry {
     /// The id of each cited original, or the id that the client gave while that is unknown.
     pub link_ids: Vec<MessageId>,
     pub content_type: String,
+    pub attributes: Attributes,
     pub payload_size: usize,
 }
 

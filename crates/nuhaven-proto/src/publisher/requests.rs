@@ -211,19 +211,22 @@ impl Publisher {
 
     fn to_entry(&self, number: Number) -> OutboxEntry {
         let update = self.outbox.get(number);
-        let (link_ids, content_type) = match &update.body {
-            Body::Signed(header) => (header.links().map(|link| link.id).collect(), header.content_type()),
+        let (link_ids, content_type, attributes) = match &update.body {
+            Body::Signed(header) => {
+                (header.links().map(|link| link.id).collect(), header.content_type(), header.attributes())
+            }
             Body::Unsigned(request) => {
                 let link_ids = request.links.iter().map(|link| link.update.map_or(link.id, |update| update.id));
-                (link_ids.collect(), request.content_type.as_str())
+                (link_ids.collect(), request.content_type.as_str(), request.attributes.clone())
             }
-            Body::Unreadable(..) => (Vec::new(), ""),
+            Body::Unreadable(..) => (Vec::new(), "", Default::default()),
         };
         OutboxEntry {
             status: self.get_status(number),
             timestamp_micros: update.timestamp_micros(),
             link_ids,
             content_type: content_type.to_owned(),
+            attributes,
             payload_size: update.payload_size(),
         }
     }

@@ -62,6 +62,7 @@ fn generate_filter(rng: &mut ChaCha8Rng, references: &[MessageRef]) -> Filter {
         since_micros,
         until_micros,
         cited_ids: references.sample(rng, id_count).map(|reference| reference.id).collect(),
+        attributes: Default::default(),
     }
 }
 

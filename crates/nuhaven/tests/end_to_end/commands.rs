@@ -3,6 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use nuhaven_node::config::{Config, TlsConfig};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
 use crate::support::{Testnet, spawn_nuhaven};
@@ -31,7 +32,8 @@ fn client_commands_report_state_and_escape_hostile_payloads() {
 fn invalid_requests_fail_and_publish_nothing() {
     let testnet = Testnet::start(5);
     let (api, unknown_id) = (&testnet.nodes[0].api, "0".repeat(64));
-    fs::write(testnet.resolve_path("large.bin"), [0; 70_000]).unwrap();
+    let incompressible: [u8; 70_000] = StdRng::seed_from_u64(1).random();
+    fs::write(testnet.resolve_path("large.bin"), incompressible).unwrap();
     for (arguments, expected_error) in [
         ("publish large.bin", "payload_size 70000 exceeds max_payload_size 65536"),
         ("publish missing.txt", "missing.txt"),

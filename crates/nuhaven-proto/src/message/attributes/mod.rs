@@ -2,8 +2,15 @@
 //!
 //! Only that framing is validated, so a node keeps and serves the kinds that it does not know.
 
+mod area;
+mod filter;
+mod values;
+
+pub use area::{BoundingBox, Circle};
 use bytes::{BufMut, Bytes};
+pub use filter::{AttributeFilter, check_subject_pattern, matches_subject};
 use serde::{Deserialize, Serialize};
+pub use values::{AttributeError, AttributeValues, MAX_FILE_NAME_SIZE, MAX_SUBJECT_SIZE, PayloadEncoding, Priority};
 
 use super::MessageError;
 
@@ -36,8 +43,11 @@ impl Attributes {
 
     /// Yields each kind with its value.
     pub fn iter(&self) -> impl Iterator<Item = (u8, &[u8])> {
-        let mut remaining = self.as_bytes();
-        std::iter::from_fn(move || take_attribute(&mut remaining))
+        iter_attributes(self.as_bytes())
+    }
+
+    pub fn decode(&self) -> AttributeValues<'_> {
+        AttributeValues::decode(self.as_bytes())
     }
 }
 
@@ -64,6 +74,10 @@ pub(super) fn check_encoding(bytes: &[u8]) -> Result<(), MessageError> {
     } else {
         Err(MessageError::Attributes(bytes.len()))
     }
+}
+
+fn iter_attributes(mut bytes: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    std::iter::from_fn(move || take_attribute(&mut bytes))
 }
 
 /// Leaves `remaining` unchanged if it does not start with a whole attribute.

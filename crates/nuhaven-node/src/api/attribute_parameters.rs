@@ -1,0 +1,64 @@
+//! The query parameters that set the signed attributes of an update.
+
+use bytes::Bytes;
+use nuhaven_client::types::{BoundingBox, PayloadEncoding, Priority, UpdateAttributes};
+use nuhaven_client::{PayloadError, expand_payload};
+use nuhaven_proto::message::Attributes;
+
+use super::request::{Query, create_parameter_error};
+use super::stream_parameters::restore_plus_signs;
+use super::{ApiError, ApiResult, run_blocking};
+
+#[derive(utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AttributeParameters {
+    /// What the update is about, such as `road/9`: 1 to 200 bytes without control characters
+    subject: Option<String>,
+    /// End the subject; default false
+    cancel: Option<bool>,
+    /// The RFC 3339 time at which the update stops applying
+    expires: Option<String>,
+    /// `routine` (the default), `important` or `urgent`
+    #[param(value_type = Option<String>)]
+    priority: Option<Priority>,
+    /// Where the update applies: `WEST,SOUTH,EAST,NORTH` in degrees; default everywhere
+    #[param(value_type = Option<String>)]
+    bbox: Option<BoundingBox>,
+    /// The name for downloads: 1 to 255 bytes without control characters
+    file_name: Option<String>,
+    /// `gzip` if the payload is compressed and is to stay so; it must expand to at most 1 MiB
+    #[param(value_type = Option<String>)]
+    payload_encoding: Option<PayloadEncoding>,
+}
+
+impl AttributeParameters {
+    pub fn take_from(query: &mut Query) -> ApiResult<Self> {
+        Ok(Self {
+            subject: query.take_one("subject")?,
+            cancel: query.take_one("cancel")?,
+            expires: query.take_one("expires")?,
+            priority: query.take_one("priority")?,
+            bbox: query.take_one("bbox")?,
+            file_name: query.take_one("file_name")?,
+            payload_encoding: query.take_one("payload_encoding")?,
+        })
+    }
+
+    pub fn encode(self) -> ApiResult<Attributes> {
+        let Self { subject, cancel, expires, priority, bbox, file_name, payload_encoding } = self;
+        let (cancel, priority) = (cancel.unwrap_or_default(), priority.unwrap_or_default());
+        let expires = expires.as_deref().map(restore_plus_signs);
+        let attributes = UpdateAttributes { subject, cancel, expires, priority, bbox, file_name, payload_encoding };
+        attributes.encode().map_err(create_parameter_error)
+    }
+}
+
+/// Refuses a payload that readers could not expand.
+pub async fn check_payload_encoding(attributes: &Attributes, payload: &Bytes) -> ApiResult<()> {
+    let encoding @ Some(_) = attributes.decode().payload_encoding else { return Ok(()) };
+    let payload = payload.clone();
+    run_blocking(move || expand_payload(&payload, encoding).map(drop)).await.map_err(|error| match error {
+        PayloadError::Malformed(_) => ApiError::new(400, "invalid_body", error),
+        _ => ApiError::new(413, "payload_too_large", error),
+    })
+}
