@@ -25,6 +25,7 @@ pub struct NodeSpec {
     /// The `host:port` entries of the roster.
     pub addresses: Vec<String>,
     pub quota: Quota,
+    pub reserved_bytes_per_second: Option<u64>,
     /// `roster_file` is replaced by the path of the shared roster.
     pub config: Config,
     /// False for a member that runs on another host, whose files are not written.
@@ -38,7 +39,14 @@ impl NodeSpec {
         config.network.listen = peer_address;
         config.api.listen = api_address;
         let addresses = vec![peer_address.to_string()];
-        Self { name: format!("node-{index:04}"), addresses, quota: Quota::HUB, config, is_local: true }
+        Self {
+            name: format!("node-{index:04}"),
+            addresses,
+            quota: Quota::HUB,
+            reserved_bytes_per_second: None,
+            config,
+            is_local: true,
+        }
     }
 }
 
@@ -74,7 +82,8 @@ impl FederationSpec {
     pub fn create(&self, directory: &Path) -> Result<Federation> {
         let members = self.nodes.iter().enumerate().map(|(index, node)| {
             let keys = NodeKey::from_seed(self.derive_key_seed(index)).public_keys();
-            Member::new(&node.name, keys, node.addresses.clone(), node.quota)
+            let member = Member::new(&node.name, keys, node.addresses.clone(), node.quota);
+            Member { reserved_bytes_per_second: node.reserved_bytes_per_second, ..member }
         });
         let signed =
             SignedRoster::create_single_authority(self.derive_authority_seed(), members.collect(), self.budget)?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::roster::{Quota, Roster};
+use crate::roster::{Quota, Reservations, Roster};
 use crate::wire::TagSize;
 
 /// The disk space beside the size limit of delivered history, for the undelivered messages of a catch-up.
@@ -136,6 +136,8 @@ pub struct Limits {
     /// The roster's budget, in [`Self::get_cost`] units per second.
     pub budget_rate: f64,
     min_cost: f64,
+    /// The division of `budget_rate` among the members.
+    pub reservations: Reservations,
     pub is_relay: bool,
     pub vote_interval: Duration,
     /// The vote interval at light load. It gives a small sample the packet rate of a full one.
@@ -157,6 +159,7 @@ impl Limits {
             uplink_rate: settings.uplink_bytes_per_second.min(MAX_UPLINK) as f64,
             budget_rate: budget.bytes_per_second as f64,
             min_cost: budget.bytes_per_second as f64 / f64::from(budget.messages_per_second),
+            reservations: Reservations::new(roster),
             is_relay: settings.is_relay
                 && settings.uplink_bytes_per_second >= budget.bytes_per_second.min(MIN_RELAY_UPLINK),
             vote_interval,

@@ -76,6 +76,7 @@ impl Deployment {
             let mut spec = NodeSpec::new(node, self.get_listen_address(node), api_address);
             spec.addresses = vec![format!("{}:{port}", addresses[host_index].ip())];
             spec.quota = scenario.roles[node].quota;
+            spec.reserved_bytes_per_second = scenario.get_reserved_rate(node);
             spec.is_local = host_index == self.host_index;
             spec.config.direct_writes = arguments.direct_writes;
             let network = &mut spec.config.network;

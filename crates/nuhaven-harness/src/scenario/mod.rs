@@ -4,6 +4,7 @@ mod arguments;
 mod faults;
 mod placement;
 mod quotas;
+mod reservations;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -55,6 +56,8 @@ pub struct Role {
     pub site: u8,
     pub is_satellite: bool,
     pub quota: Quota,
+    /// The traffic that the roster expects, in bytes per second. With 0 it states no reserved rate.
+    pub usual_traffic: u64,
 }
 
 /// A message that a client publishes at `at`, or as soon after as `node` is up and has delivered `links`.
@@ -110,6 +113,7 @@ impl Scenario {
         let byzantine = placement::select_from_classes(arguments, &quotas)?;
         let mut roles = assign_roles(arguments, placement::assign_behaviors(arguments, byzantine));
         roles.iter_mut().zip(quotas).for_each(|(role, quota)| role.quota = quota);
+        reservations::assign_ranked_traffic(arguments, &mut roles);
         let publications = workload::generate_publications(arguments, &roles)?;
         let faults = faults::generate_faults(arguments, &roles)?;
         Ok(Self::from_roles_with_quotas(arguments, roles, publications, faults))
@@ -123,6 +127,7 @@ impl Scenario {
         faults: Vec<Fault>,
     ) -> Self {
         quotas::assign_traced_quotas(arguments.quotas, &publications, &mut roles);
+        reservations::assign_traced_traffic(arguments, &publications, &mut roles);
         Self::from_roles_with_quotas(arguments, roles, publications, faults)
     }
 
@@ -135,7 +140,7 @@ impl Scenario {
         let generated = arguments.trace.is_none().then(|| Duration::from_secs_f64(arguments.duration));
         let last_event = publications.last().map(|last| last.at).max(faults.last().map(|last| last.at));
         let duration = generated.max(last_event).unwrap_or_default();
-        let budget = quotas::compute_budget(get_link_speed(arguments).unwrap_or(UNCAPPED_LINK_SPEED));
+        let budget = quotas::compute_budget(arguments);
         Self { arguments: arguments.clone(), roles, publications, faults, duration, budget }
     }
 
@@ -179,15 +184,15 @@ impl Scenario {
         }
     }
 
+    pub fn create_member(&self, node: usize, address: String) -> Member {
+        let keys = self.derive_key(node).public_keys();
+        let member = Member::new(format_node_name(node), keys, vec![address], self.roles[node].quota);
+        Member { reserved_bytes_per_second: self.get_reserved_rate(node), ..member }
+    }
+
     /// Creates the signed roster. `get_address` returns a node's `host:port`.
     pub fn create_roster(&self, get_address: impl Fn(usize) -> String) -> Result<SignedRoster, RosterError> {
-        let members = self.roles.iter().enumerate().map(|(node, role)| Member {
-            name: format_node_name(node),
-            keys: self.derive_key(node).public_keys(),
-            addresses: vec![get_address(node)],
-            quota: role.quota,
-            is_revoked: false,
-        });
+        let members = (0..self.node_count()).map(|node| self.create_member(node, get_address(node)));
         SignedRoster::create_single_authority(self.derive_authority_seed(), members.collect(), self.budget)
     }
 
@@ -220,7 +225,7 @@ impl Scenario {
 
 /// Assigns sites, satellite links and, unless `behaviors` names Byzantine nodes, `arguments.byzantine` at random.
 pub fn assign_roles(arguments: &ScenarioArguments, mut behaviors: Vec<(usize, String)>) -> Vec<Role> {
-    let honest = Role { behavior: None, site: 0, is_satellite: false, quota: Quota::DEFAULT };
+    let honest = Role { behavior: None, site: 0, is_satellite: false, quota: Quota::DEFAULT, usual_traffic: 0 };
     let mut roles = vec![honest; arguments.node_count];
     if behaviors.is_empty() {
         behaviors = placement::assign_behaviors(arguments, placement::shuffle_candidates(arguments));

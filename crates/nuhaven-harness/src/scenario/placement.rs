@@ -6,7 +6,7 @@ use anyhow::Result;
 use nuhaven_proto::roster::Quota;
 use nuhaven_proto::topology::Topology;
 
-use super::{Placement, Scenario, ScenarioArguments, assign_roles, shuffle_nodes};
+use super::{Placement, Scenario, ScenarioArguments, assign_roles, quotas, reservations, shuffle_nodes};
 
 /// Rounds down, so that a fraction of 0.2 never exceeds the fault model.
 pub(super) fn count_byzantine(arguments: &ScenarioArguments) -> usize {
@@ -38,10 +38,13 @@ pub(super) fn shuffle_candidates(arguments: &ScenarioArguments) -> Vec<usize> {
     shuffle_nodes(arguments, "byzantine")
 }
 
-/// Returns the same share of each class of `quotas`. Rounding favors the larger quotas.
+/// Returns the same share of each class of `quotas`. Rounding favors the larger quotas. The hubs' reserved rates differ
+/// widely, so the adversary starts with those that have the mean rate.
 pub(super) fn select_from_classes(arguments: &ScenarioArguments, quotas: &[Quota]) -> Result<Vec<usize>> {
     let mut candidates = rank_candidates(arguments)?;
-    candidates.sort_by_key(|node| Reverse(quotas[*node].bytes_per_second));
+    let mean_rate_members = reservations::list_mean_rate_members(arguments);
+    let is_preferred = |node: usize| quotas::is_hub_class(quotas[node]) && mean_rate_members.contains(&node);
+    candidates.sort_by_key(|&node| Reverse((quotas[node].bytes_per_second, is_preferred(node))));
     let (mut selected, mut member_count) = (Vec::new(), 0);
     for class in candidates.chunk_by(|left, right| quotas[*left] == quotas[*right]) {
         member_count += class.len();

@@ -2,21 +2,22 @@
 
 use nuhaven_proto::roster::{Budget, Quota};
 
-use super::{Publication, Quotas, Role, ScenarioArguments, workload};
+use super::{Publication, Quotas, Role, ScenarioArguments, UNCAPPED_LINK_SPEED, get_link_speed, workload};
 
 /// The rates of each class as multiples of the default quota, in ascending order. The last class holds the hubs.
 const CLASS_FACTORS: [u32; 4] = [1, 8, 64, 512];
 /// A member is in the lowest class whose rates are this many times its usual traffic.
 const HEADROOM: f64 = 8.0;
 /// Class sizes are multiples of this, so that a fifth of each class is a whole number of members.
-const CLASS_SIZE_STEP: usize = 5;
+pub(super) const CLASS_SIZE_STEP: usize = 5;
 /// Typical size of a signed header, which quotas count.
-const HEADER_SIZE: f64 = 270.0;
+pub(super) const HEADER_SIZE: f64 = 270.0;
 /// The link speed in bytes per second that [`Budget::DEFAULT`] is sized for.
 const DEFAULT_BUDGET_LINK_SPEED: u64 = 25_000_000;
 
-/// Scales the default budget to `link_speed`, in bytes per second.
-pub(super) fn compute_budget(link_speed: u64) -> Budget {
+/// Scales the default budget to the link speed.
+pub(super) fn compute_budget(arguments: &ScenarioArguments) -> Budget {
+    let link_speed = get_link_speed(arguments).unwrap_or(UNCAPPED_LINK_SPEED);
     let scale = |rate: u64| rate * link_speed / DEFAULT_BUDGET_LINK_SPEED;
     Budget {
         messages_per_second: scale(Budget::DEFAULT.messages_per_second.into()).max(1) as u32,
@@ -26,7 +27,7 @@ pub(super) fn compute_budget(link_speed: u64) -> Budget {
 
 /// Returns each member's quota for the generated workload, from the traffic that it would send if all were honest.
 pub(super) fn list_ranked_quotas(arguments: &ScenarioArguments) -> Vec<Quota> {
-    let message_size = arguments.payload_size.map_or(workload::MEAN_PAYLOAD_SIZE, f64::from) + HEADER_SIZE;
+    let message_size = get_mean_message_size(arguments);
     let mut ranking = workload::rank_members(arguments);
     ranking.truncate(arguments.node_count - arguments.quiet_senders);
     let total_weight: f64 = (1..=ranking.len()).map(workload::get_rank_weight).sum();
@@ -56,6 +57,14 @@ pub(super) fn assign_traced_quotas(mode: Quotas, publications: &[Publication], r
     for (index, role) in byzantine.iter_mut().enumerate() {
         role.quota = honest.get(index * honest.len() / byzantine_count).map_or(role.quota, |peer| peer.quota);
     }
+}
+
+pub(super) fn get_mean_message_size(arguments: &ScenarioArguments) -> f64 {
+    arguments.payload_size.map_or(workload::MEAN_PAYLOAD_SIZE, f64::from) + HEADER_SIZE
+}
+
+pub(super) fn is_hub_class(quota: Quota) -> bool {
+    quota == create_class_quota(CLASS_FACTORS[CLASS_FACTORS.len() - 1])
 }
 
 fn select_quota(mode: Quotas, message_rate: f64, byte_rate: f64) -> Quota {

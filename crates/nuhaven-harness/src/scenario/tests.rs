@@ -59,6 +59,22 @@ fn roster_is_independent_of_the_byzantine_members() {
 }
 
 #[test]
+fn reserved_rates_follow_the_traffic_and_byzantine_members_hold_a_fifth() {
+    for (node_count, placement) in [(50, "random"), (160, "random"), (512, "random"), (512, "relays")] {
+        let options = format!("--nodes {node_count} --rate 2000 --network wan --byzantine 0.2 --placement {placement}");
+        let scenario = create_scenario(&options);
+        let get_share =
+            |node| scenario.get_reserved_rate(node).unwrap() as f64 / scenario.budget.bytes_per_second as f64;
+        let honest_share: f64 = scenario.honest_nodes().map(get_share).sum();
+        assert!((0.78..0.82).contains(&honest_share), "{options}: {honest_share}");
+        let counts = scenario.count_publications();
+        let hub = scenario.honest_nodes().max_by_key(|&node| counts[node]).unwrap();
+        let ratio = f64::from(counts[hub]) / scenario.publications.len() as f64 / (get_share(hub) / honest_share);
+        assert!((0.9..1.1).contains(&ratio), "{options}: {ratio}");
+    }
+}
+
+#[test]
 fn byzantine_members_of_a_trace_hold_their_share_of_each_class() {
     let mut trace = r#"{"at_ms": 0, "op": "byzantine", "nodes": [8, 9], "behavior": "flood"}"#.to_owned();
     for index in 0..400 {
@@ -68,6 +84,10 @@ fn byzantine_members_of_a_trace_hold_their_share_of_each_class() {
     }
     let scenario = Scenario::from_trace(&ScenarioArguments::default(), &trace).unwrap();
     assert_eq!(count_class_members(&scenario), [(1, 5), (1, 5)]);
+    let roster = create_roster(&scenario).roster().clone();
+    let reservations = nuhaven_proto::roster::Reservations::new(&roster);
+    let byzantine_rate: u64 = [8, 9].into_iter().map(|node| reservations.get_rate(&roster.members[node])).sum();
+    assert_eq!((100.0 * byzantine_rate as f64 / scenario.budget.bytes_per_second as f64).round(), 20.0);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use super::socket::to_address;
 use super::time::{MILLISECOND, Nanos, to_unix_micros};
 use super::verifier::VerificationResults;
 use crate::adversary::{Coalition, list_coalitions};
-use crate::scenario::{Scenario, format_node_name};
+use crate::scenario::Scenario;
 
 pub struct Environment {
     pub scenario: Scenario,
@@ -81,7 +81,5 @@ impl Environment {
 }
 
 pub fn create_member(scenario: &Scenario, node: usize) -> Member {
-    let (name, keys) = (format_node_name(node), scenario.derive_key(node).public_keys());
-    let addresses = vec![to_address(MemberId(node as u16)).to_string()];
-    Member::new(name, keys, addresses, scenario.roles[node].quota)
+    scenario.create_member(node, to_address(MemberId(node as u16)).to_string())
 }

@@ -17,7 +17,10 @@ fn inject_rerouted_copy(node: &mut Node, message: &Message, signer_index: usize,
 
 #[test]
 fn repeated_copies_are_relayed_only_within_the_quota_of_their_sender() {
-    let (mut node, prev) = Node::start_edited(|scenario| scenario.roles[SENDER.index()].quota.bytes_per_second = 1);
+    let (mut node, prev) = Node::start_edited(|scenario| {
+        let role = &mut scenario.roles[SENDER.index()];
+        (role.quota.bytes_per_second, role.usual_traffic) = (1, 0);
+    });
     let message = node.sign_edited(Some(&prev), |draft| draft.content.payload = vec![0; 50_000].into());
     let is_relayed = |&nonce: &u32| {
         node.push_count = 0;

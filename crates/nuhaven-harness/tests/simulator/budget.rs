@@ -27,8 +27,11 @@ fn costs_under_a_larger_budget_do_not_count_against_a_smaller_one() {
     let authority_seed = scenario.derive_authority_seed();
     let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
     simulation.run_until_ms(5000);
-    let roster = simulation.roster().create_successor(authority_seed, |draft| draft.budget = Budget::DEFAULT).unwrap();
-    simulation.get_engine(0).apply_roster(Default::default(), roster).unwrap();
+    let roster = simulation.roster().create_successor(authority_seed, |draft| {
+        draft.budget = Budget::DEFAULT;
+        draft.members.iter_mut().for_each(|member| member.reserved_bytes_per_second = None);
+    });
+    simulation.get_engine(0).apply_roster(Default::default(), roster.unwrap()).unwrap();
     let count_pushes = |simulation: &mut Simulation| -> u64 {
         (0..4).map(|node| simulation.get_engine(node).get_counters().pushed_messages).sum()
     };

@@ -29,7 +29,7 @@ fn assert_update_is_delivered(simulation: &mut Simulation, payload_size: u32) {
 fn create_history(incarnation_count: usize, payload_size: u32) -> Simulation {
     let mut scenario = parse_scenario(&format!("--nodes {NODE_COUNT}"));
     scenario.publications.clear();
-    scenario.roles[SENDER].quota.bytes_per_second = 1;
+    (scenario.roles[SENDER].quota.bytes_per_second, scenario.roles[SENDER].usual_traffic) = (1, 0);
     let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
     for _ in 0..incarnation_count {
         assert_update_is_delivered(&mut simulation, payload_size);

@@ -19,11 +19,12 @@ const MAX_BORROWED_DAYS: f64 = 2.0;
 
 impl Engine {
     pub(super) fn get_quota(&self, member: MemberId) -> Quota {
-        self.rosters.current().roster().members.get(member.index()).map_or(Quota::DEFAULT, |member| member.quota)
+        let member = self.rosters.current().roster().members.get(member.index());
+        member.map_or(Quota::DEFAULT, |member| self.limits.reservations.get_quota(member))
     }
 
     pub(super) fn get_share(&self, header: &Header) -> Share {
-        Share::new(&self.limits, header.slot(), &self.get_quota(header.slot().sender), header.message_size())
+        Share::new(&self.limits, self.rosters.current().roster(), header.slot(), header.message_size())
     }
 
     /// Drops a message that is unsolicited, known or not admitted before it costs a signature check.

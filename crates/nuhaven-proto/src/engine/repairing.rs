@@ -72,11 +72,8 @@ impl Engine {
                 }
                 let is_committed =
                     certainty == Certainty::Committed || slot.index() < self.broadcast.get_ends(slot).committed;
-                let is_within_budget = || {
-                    let sender = self.broadcast.roster().members.get(slot.sender.index());
-                    sender
-                        .is_none_or(|sender| self.relay.may_pull(now, Share::new(&self.limits, slot, &sender.quota, 0)))
-                };
+                let is_within_budget =
+                    || self.relay.may_pull(now, Share::new(&self.limits, self.broadcast.roster(), slot, 0));
                 if is_committed || is_within_budget() {
                     PullPlan::Request(target, Extent::Message, None)
                 } else {

@@ -23,7 +23,7 @@ const MIN_BURST_SHARE: f64 = 0.25;
 pub struct Share {
     pub slot: Slot,
     pub cost: f64,
-    /// The sender's quota, in cost per second.
+    /// The sender's reserved rate, in cost per second.
     pub weight: f64,
     /// Usage up to this does not count.
     pub credit: f64,

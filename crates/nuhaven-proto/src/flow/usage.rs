@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Bucket, Share};
 use crate::config::Limits;
 use crate::member_table::MemberTable;
-use crate::roster::Quota;
+use crate::roster::{Quota, Roster};
 use crate::types::{MemberId, Slot};
 
 const MAX_CREDIT: f64 = (128 << 10) as f64;
@@ -26,9 +26,10 @@ pub struct Usage {
 }
 
 impl Share {
-    /// Returns the share of a message of `size` bytes.
-    pub fn new(limits: &Limits, slot: Slot, quota: &Quota, size: usize) -> Self {
-        let weight = limits.budget_rate.min(quota.bytes_per_second as f64);
+    /// Returns the share of a message of `size` bytes. `limits` belongs to `roster`.
+    pub fn new(limits: &Limits, roster: &Roster, slot: Slot, size: usize) -> Self {
+        let sender = roster.members.get(slot.sender.index());
+        let weight = sender.map_or(0, |sender| limits.reservations.get_rate(sender)).max(1) as f64;
         let credit = MAX_CREDIT.min(limits.budget_rate * TOTAL_CREDIT_SECONDS / limits.member_count as f64);
         Self { slot, cost: limits.get_cost(size), weight, credit }
     }

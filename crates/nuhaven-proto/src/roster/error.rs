@@ -4,7 +4,7 @@
 pub enum RosterError {
     #[error("malformed roster file: {0}")]
     Malformed(&'static str),
-    #[error("roster format version {actual} is not the supported version {supported}; upgrade nuhaven")]
+    #[error("roster format version {actual} is outside the supported versions 1 to {supported}; upgrade nuhaven")]
     FormatVersion { actual: u8, supported: u8 },
     #[error("{name} {value} is outside the range {min} to {max}")]
     Range { name: &'static str, value: u64, min: u64, max: u64 },
@@ -16,6 +16,11 @@ pub enum RosterError {
     Member { name: String, reason: Box<RosterError> },
     #[error("members {first:?} and {second:?} have the same {field}")]
     Duplicate { field: &'static str, first: String, second: String },
+    #[error(
+        "the members' reserved rates sum to {reserved} bytes/s, which exceeds the budget of {budget} bytes/s; lower a \
+         reserved rate or raise the budget"
+    )]
+    ReservedAboveBudget { reserved: u64, budget: u64 },
     #[error("a signing key has small order, so anybody can forge its signatures; replace the key")]
     SmallOrderKey,
     #[error("an authority key is listed twice")]

@@ -5,7 +5,9 @@ mod draft;
 mod error;
 mod history;
 mod log;
+mod member_encoding;
 mod member_list;
+mod reservations;
 mod server;
 mod signed;
 mod step;
@@ -29,6 +31,7 @@ pub use error::RosterError;
 pub use history::RosterHistory;
 pub use log::RosterLog;
 pub use member_list::MemberList;
+pub use reservations::Reservations;
 pub use signed::{MAX_MANIFEST_SIZE, MAX_ROSTER_SIZE, Manifest, SignedRoster};
 pub use sync::{RosterFork, RosterPacket, RosterSync};
 pub use validate::{MAX_ADDRESS_COUNT, MAX_BURST_MESSAGES, MAX_MEMBER_COUNT, MAX_NAME_SIZE};
@@ -38,7 +41,7 @@ pub type RosterHash = [u8; 32];
 /// The first 8 bytes of a [`RosterHash`]. Peers compare it to detect two rosters with one version number.
 pub type RosterDigest = [u8; 8];
 
-/// A member's publishing limit. Bytes are encoded message bytes.
+/// A member's long-term publishing limit. Bytes are encoded message bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
     pub messages_per_second: u32,
@@ -59,7 +62,7 @@ impl Quota {
     };
 }
 
-/// The network-wide limit, which active senders share in proportion to their quotas.
+/// The network-wide limit, which [`Reservations`] divides among the members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Budget {
     pub messages_per_second: u32,
@@ -67,8 +70,8 @@ pub struct Budget {
 }
 
 impl Budget {
-    /// About half of a 200 Mbit/s link. The remainder carries votes, duplicates and catch-up traffic.
-    pub const DEFAULT: Self = Self { messages_per_second: 12_000, bytes_per_second: 13_000_000 };
+    /// 44% of a 200 Mbit/s link. The remainder carries redundancy, votes, repairs and catch-up traffic.
+    pub const DEFAULT: Self = Self { messages_per_second: 12_000, bytes_per_second: 11_000_000 };
 }
 
 /// The offline keys that sign rosters.
@@ -79,19 +82,21 @@ pub struct Authority {
     pub keys: Vec<AuthorityPublicKey>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     pub name: String,
     pub keys: PublicKeys,
     /// `host:port` of the member's UDP socket.
     pub addresses: Vec<String>,
     pub quota: Quota,
+    /// The rate that the roster states. [`Reservations`] has the rate of every member.
+    pub reserved_bytes_per_second: Option<u64>,
     pub is_revoked: bool,
 }
 
 impl Member {
     pub fn new(name: impl Into<String>, keys: PublicKeys, addresses: Vec<String>, quota: Quota) -> Self {
-        Self { name: name.into(), keys, addresses, quota, is_revoked: false }
+        Self { name: name.into(), keys, addresses, quota, reserved_bytes_per_second: None, is_revoked: false }
     }
 }
 

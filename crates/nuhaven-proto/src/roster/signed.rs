@@ -20,9 +20,10 @@ use crate::types::{FederationId, MAX_PACKET_SIZE, Seq};
 pub const MAX_ROSTER_SIZE: usize = 8 << 20;
 pub const MAX_MANIFEST_SIZE: usize = 32 << 10;
 const MAGIC: &[u8] = b"NHROSTER";
-const FORMAT_VERSION: u8 = 1;
+/// A file has format 1, which every release reads, unless it states a reserved rate.
+const MAX_FORMAT_VERSION: u8 = 2;
 
-// Keys, quota and length prefixes take less than 128 bytes per member.
+// Keys, quota, reserved rate and length prefixes take less than 128 bytes per member.
 const _: () =
     assert!(CHUNK_MEMBER_COUNT * (MAX_NAME_SIZE + MAX_ADDRESS_COUNT * MAX_ADDRESS_SIZE + 128) < MAX_PACKET_SIZE);
 
@@ -57,11 +58,13 @@ impl SignedRoster {
         let Some([format_version, body @ ..]) = bytes.strip_prefix(MAGIC) else {
             return Err(RosterError::Malformed("it does not start with NHROSTER and a format version"));
         };
-        if *format_version != FORMAT_VERSION {
-            return Err(RosterError::FormatVersion { actual: *format_version, supported: FORMAT_VERSION });
+        if !(1..=MAX_FORMAT_VERSION).contains(format_version) {
+            return Err(RosterError::FormatVersion { actual: *format_version, supported: MAX_FORMAT_VERSION });
         }
         match postcard::take_from_bytes(body) {
-            Ok(((manifest, members), [])) => Self::from_parts(manifest, members),
+            Ok(((manifest, members), [])) if get_format_version(&members) == *format_version => {
+                Self::from_parts(manifest, members)
+            }
             _ => Err(RosterError::Malformed("it is truncated or corrupt; transfer it as a binary file")),
         }
     }
@@ -103,7 +106,8 @@ impl SignedRoster {
 
     /// The content of the roster file, encoded anew by each call.
     pub fn encode(&self) -> Bytes {
-        [MAGIC, &[FORMAT_VERSION], &encode_value(&(&self.manifest, &self.roster.members))].concat().into()
+        let members = &self.roster.members;
+        [MAGIC, &[get_format_version(members)], &encode_value(&(&self.manifest, members))].concat().into()
     }
 
     /// The encoded [`Manifest`], which proves this version without its members.
@@ -254,6 +258,10 @@ impl Manifest {
     fn is_authority_key(&self, key: &AuthorityPublicKey) -> bool {
         self.iter_authorities().any(|(_, authority)| authority.keys.contains(key))
     }
+}
+
+fn get_format_version(members: &MemberList) -> u8 {
+    if members.iter().any(|member| member.reserved_bytes_per_second.is_some()) { 2 } else { 1 }
 }
 
 /// Takes the hash of each chunk that equals that of `base` from its manifest.

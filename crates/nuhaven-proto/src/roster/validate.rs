@@ -5,7 +5,7 @@ use std::{hash::Hash, net::SocketAddr, sync::LazyLock};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use foldhash::{HashMap, HashMapExt};
 
-use super::{Authority, Budget, Member, Quota, Roster, RosterError};
+use super::{Authority, Budget, Member, Quota, Reservations, Roster, RosterError};
 use crate::message::MAX_MESSAGE_SIZE;
 use crate::params;
 
@@ -34,6 +34,7 @@ impl Roster {
     pub(super) fn validate_members(&self) -> Result<(), RosterError> {
         check_range("member_count", self.members.len() as u64, 0, MAX_MEMBER_COUNT as u64)?;
         self.members.iter().try_for_each(|member| member.validate())?;
+        Reservations::new(self).validate()?;
         self.check_unique("name", |member| member.name.to_lowercase())?;
         self.check_unique("public key", |member| &member.keys.signing)?;
         self.check_unique("transport key", |member| &member.keys.transport)
@@ -94,6 +95,9 @@ impl Member {
             if !is_valid_address(address) {
                 return Err(RosterError::Address(address.clone()));
             }
+        }
+        if let Some(rate) = self.reserved_bytes_per_second {
+            check_range("reserved_bytes_per_second", rate, 1, MAX_BYTE_COUNT)?;
         }
         self.quota.validate()
     }

@@ -131,6 +131,7 @@ fn create_process(
 ) -> Result<NodeProcess> {
     let nodes = traffic.scenario.roles.iter().enumerate().map(|(index, role)| {
         let mut spec = NodeSpec::new(index, get_address(index), get_address(index));
+        spec.reserved_bytes_per_second = traffic.scenario.get_reserved_rate(index);
         (spec.quota, spec.is_local) = (role.quota, index == traffic.node.index());
         spec.config.direct_writes = arguments.direct_writes;
         let network = &mut spec.config.network;

@@ -1,5 +1,6 @@
 mod forks;
 mod log;
+mod reservations;
 mod steps;
 mod sync;
 
