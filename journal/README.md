@@ -36,6 +36,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 |---|---|
 | [transport](transport.md) | One Noise transport over UDP |
 | [congestion-control](congestion-control.md) | Sharing a link with TCP |
+| [uplink-rate](uplink-rate.md) | Finding a slow uplink without a setting |
 | [transport-paths](transport-paths.md) | Routes, packet sizes and name lookups |
 | [transport-cost](transport-cost.md) | CPU time per packet |
 | [log-format-6](log-format-6.md) | Carriers and the outbox in the log |

@@ -1,7 +1,7 @@
-# F1, F9, F13, F14: delays on slow links (open)
+# F1, F9, F13, F14: delays on slow links (F9 is open)
 
-Real processes of release 0.6.0 showed all four; the finds are model-labelled. None is fixed. Each has an expected-failure test in virtual time, and a control
-without the trigger. The figures are of one seed. The causes come from the counters and from reading the code: no change was made to confirm them.
+Real processes of release 0.6.0 showed all four; the finds are model-labelled. Each has a test in virtual time, and a control
+without the trigger. The figures are of one seed, and precede the [fixes](#fixes).
 
 | Id | Set-up | With the trigger | Control |
 |---|---|---|---|
@@ -29,6 +29,21 @@ repairs run at 16 KB/s. The long tail fits: the median packet arrived after 2.2 
 **F14.** The window shrinks only after a loss, and it starts at 512 KiB, twice the modem's queue. A burst therefore waits in the modem, where traffic classes have no
 priority. Pacing below the modem's rate keeps it in the node's own queue. The test shows only the tail: the median is 22 ms in both runs, and the p99 of up to 31 s
 for updates on real processes was not reproduced.
+
+## Fixes
+
+Each figure is that of one change, in the test above. No other transport test changed its result.
+
+| Id | Change | Before | After |
+|---|---|---|---|
+| F1 | A sequence number is used once, so a late datagram proves reordering. The receiver waits 1.25 times the longest such delay. A datagram that parity reconstructs counts as lost only if it does not arrive in that time. | p99 100 s | p99 127 ms |
+| F13 | The floor of 32 KiB applies only while the session's retransmit credit is at its initial level or above. | 13.6 s, 10,812 datagrams | 4.0 s, 9,044 datagrams |
+| F14 | [The node measures its uplink.](uplink-rate.md) | p99 1,932 ms | p99 225 ms |
+
+F1 needs no undo of the first false reduction, because slow start resumes a second later. Its cost is that a real loss on such a path is repaired up to 250 ms later.
+
+For F13, the floor could not simply go: a radio link with 30% random loss needs it. The credit separates the two cases without a new constant, since new bytes pay for the repair of
+up to a third. Charging the credit for losses instead of retransmissions was rejected by calculation: one lost window would stop the session for 16 s. The first windows still overshoot, as they do in the control.
 
 ## A wrong guess
 

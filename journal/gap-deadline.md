@@ -44,7 +44,7 @@ It now divides a send into groups of 100 ms. Behind that artifact were three fau
 | Pulls from before the search fill the holder's queue for 13 s. Its answer waits there, so it counted as unreachable while its responses arrived. | An overdue answer counts as a claim while a response is arriving. |
 | "Arriving" meant a complete packet within 2.5 s, or bytes within the pull timeout, which is about one datagram's time on that link. | Bytes count for 2.5 s too. |
 | The slowdown was sampled at each trial, so one pause charged 2 s for an interval in which bytes had arrived. | The trials have their own clock, which is slowed continuously. |
-| The holder's requests for reports wait in its queue, so its sessions time out and drop their partial packets. Each replacement starts with the full initial window. It then sends no byte of a response for 7 s and more. | None. It is F14: the transport does not find a slow link's rate. |
+| The holder's requests for reports wait in its queue, so its sessions time out and drop their partial packets. Each replacement starts with the full initial window. It then sends no byte of a response for 7 s and more. | It was F14, and the transport now [finds a slow link's rate](uplink-rate.md). The figures below precede that. |
 
 Gaps in 20 seeds, with 35 messages and the default `uplink_mbit`:
 

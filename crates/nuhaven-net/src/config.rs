@@ -4,7 +4,7 @@
 pub struct Config {
     /// Size of the largest IP packet to send. A session sends smaller ones if its path drops this size.
     pub mtu: usize,
-    /// Pacing rate, including IP and UDP headers. `None` disables pacing.
+    /// Highest pacing rate, including IP and UDP headers. A slower uplink is measured. `None` disables both.
     pub uplink_bytes_per_second: Option<u64>,
     /// A session is replaced after it has sent this many bytes, or 64 GiB if that is less.
     pub rekey_bytes: u64,

@@ -12,6 +12,7 @@ use crate::handshake::{Identity, MAC_SIZE};
 use crate::introduction::Introduction;
 use crate::rate_limit::RateLimit;
 use crate::resolver::Resolver;
+use crate::wire::TimingResponse;
 use crate::{Config, Counters};
 
 /// Parity is sent for this long after a loss on any link.
@@ -40,11 +41,15 @@ pub struct Context {
     pub memory: MemoryUsage,
     /// Queued bytes that wait only for the scheduler.
     pub uplink_backlog: usize,
+    /// A confirmed queue in the uplink delays this node's requests, so no session times out.
+    pub is_uplink_draining: bool,
     /// Number of handshake steps so far that needed X25519. It bounds the work of one call.
     pub key_exchange_count: u64,
     pub parity_until: Duration,
     /// The latest time until which the pacing of a session holds datagrams back.
     pub paced_until: Duration,
+    /// Those of the datagrams that are being handled.
+    pub timing_responses: Vec<TimingResponse>,
 }
 
 /// Bytes held for all peers.
@@ -81,9 +86,11 @@ impl Context {
             counters: Counters::default(),
             memory: MemoryUsage::default(),
             uplink_backlog: 0,
+            is_uplink_draining: false,
             key_exchange_count: 0,
             parity_until: Duration::ZERO,
             paced_until: Duration::ZERO,
+            timing_responses: Vec::new(),
         }
     }
 

@@ -42,6 +42,8 @@ pub struct Counters {
     pub handshakes: u64,
     /// Gauge: peers with an established session.
     pub session_count: u64,
+    /// Gauge: the configured bytes per second, or fewer if the uplink is slower. 0 without pacing.
+    pub pacing_rate: u64,
     /// Gauge: bytes that wait in send queues.
     pub queued_bytes: u64,
     /// Gauge: bytes in retransmit and reassembly buffers.

@@ -18,6 +18,7 @@ use crate::peer::Peer;
 use crate::queue::{Lane, LaneSet};
 use crate::reassembly::EVICTION_THRESHOLD_BYTES;
 use crate::scheduler::Scheduler;
+use crate::uplink::{PeerSessions, UplinkEstimator};
 use crate::{Config, ConfigError, Counters, Datagrams, PeerInfo, Socket, UnreachableCause, Waker, rejection, wire};
 
 /// `receive` reads no further batch from the socket after any of these limits. The last one also bounds `flush`.
@@ -74,6 +75,8 @@ impl Endpoint {
             roster,
             peers: Vec::new(),
             scheduler: Scheduler::new(config.uplink_bytes_per_second),
+            uplink: config.uplink_bytes_per_second.map(UplinkEstimator::new),
+            is_uplink_reduced: false,
             timers: BTreeSet::new(),
             accepts_invitations: false,
             sends_invitations: false,
@@ -184,12 +187,14 @@ impl Endpoint {
         table.scheduler.refill_tokens(now);
         // Timers run first, so that no expired packet is sent.
         table.run_timers();
+        table.poll_uplink();
         while let Some(turn) = table.scheduler.start_turn(&table.context) {
             table.update_peer(turn.peer, |peer, context| {
                 peer.scheduled_lanes = peer.scheduled_lanes.without(turn.lane);
                 peer.send_turn(context, turn);
             });
             table.scheduler.finish_turn(&table.context, turn);
+            table.poll_uplink();
             table.limit_send_bytes();
             if table.context.batch.is_full() {
                 table.context.batch.send_to(now, socket.as_mut());
@@ -218,10 +223,12 @@ impl Endpoint {
 
     /// The time at which [`Self::receive`] and [`Self::flush`] are due even if nothing arrives.
     pub fn next_deadline(&self) -> Option<Duration> {
-        let PeerTable { context, scheduler, timers, .. } = &self.table;
+        let PeerTable { context, scheduler, uplink, timers, .. } = &self.table;
         let timer = timers.first().map(|(deadline, _)| *deadline);
         let unsent = (!context.batch.is_empty()).then_some(context.now);
-        find_earliest([timer, unsent, scheduler.next_deadline(), self.socket.next_deadline()])
+        let measurement = uplink.as_ref().and_then(UplinkEstimator::next_deadline);
+        let measurement = measurement.map(|time| time.max(scheduler.get_token_time()));
+        find_earliest([timer, unsent, measurement, scheduler.next_deadline(), self.socket.next_deadline()])
     }
 
     /// Returns whether pacing or the socket holds datagrams back, so that a late [`Self::flush`] costs throughput.
@@ -248,6 +255,7 @@ impl Endpoint {
         let mut counters = context.counters;
         counters.sent.wire_bytes = context.batch.wire_bytes;
         counters.sent.datagrams = context.batch.datagram_count;
+        counters.pacing_rate = self.table.uplink.as_ref().map_or(0, UplinkEstimator::get_pacing_rate);
         counters.queued_bytes = context.memory.queued as u64;
         counters.buffered_bytes = (context.memory.retransmit + context.memory.reassembly) as u64;
         counters
@@ -292,6 +300,10 @@ impl SendQueues for Endpoint {
     fn get_uplink_backlog(&self) -> usize {
         self.table.context.uplink_backlog
     }
+
+    fn get_reduced_uplink_rate(&self) -> Option<u64> {
+        self.table.uplink.as_ref()?.reduced_rate
+    }
 }
 
 struct PeerTable {
@@ -300,6 +312,9 @@ struct PeerTable {
     /// Indexed by member id, and allocated at first use.
     peers: Vec<Option<Box<Peer>>>,
     scheduler: Scheduler,
+    /// `None` if pacing is disabled.
+    uplink: Option<UplinkEstimator>,
+    is_uplink_reduced: bool,
     /// Each peer's `scheduled_deadline`.
     timers: BTreeSet<(Duration, MemberId)>,
     accepts_invitations: bool,
@@ -353,6 +368,24 @@ impl PeerTable {
         Some(())
     }
 
+    fn poll_uplink(&mut self) {
+        let Self { context, roster, peers, scheduler, uplink: Some(uplink), .. } = self else { return };
+        if scheduler.has_tokens() {
+            uplink.poll_requests(context.now, scheduler.is_saturated, &mut PeerSessions { context, roster, peers });
+            scheduler.charge_other_bytes(context, uplink.paces_all_bytes());
+            scheduler.apply_estimate(context.now, uplink);
+        }
+        context.is_uplink_draining = uplink.has_confirmed_queue();
+        let was_reduced = std::mem::replace(&mut self.is_uplink_reduced, uplink.reduced_rate.is_some());
+        if self.is_uplink_reduced && !was_reduced {
+            for id in (0..=u16::MAX).take(self.peers.len()).map(MemberId) {
+                if self.peers[id.index()].is_some() {
+                    self.update_peer(id, Peer::drop_overdue_responses);
+                }
+            }
+        }
+    }
+
     fn run_timers(&mut self) {
         let key_exchange_limit = self.context.key_exchange_count + MAX_KEY_EXCHANGES_PER_CALL;
         while let Some(&(deadline, id)) = self.timers.first()
@@ -401,11 +434,18 @@ impl PeerTable {
         self.context.arrival_time = datagrams.arrival_time.unwrap_or(now);
         // Datagrams that the kernel coalesced come from one socket. Any that names another sender fails authentication.
         let accepted_count = wire::parse_sender(datagrams.bytes).and_then(|id| {
-            self.update_peer(id, |peer, context| {
+            let accepted_count = self.update_peer(id, |peer, context| {
                 let handler = &mut |class, packet| handler(id, class, packet);
                 let handle_datagram = |datagram| peer.handle_datagram(context, route, datagram, plaintext, handler);
                 datagrams.iter().filter_map(handle_datagram).count()
-            })
+            });
+            for response in self.context.timing_responses.drain(..) {
+                if let Some(uplink) = &mut self.uplink {
+                    uplink.handle_response(now, id, response);
+                    self.scheduler.apply_estimate(now, uplink);
+                }
+            }
+            accepted_count
         });
         for datagram in datagrams.iter().take_while(|_| accepted_count.unwrap_or(0) == 0) {
             if let Some((id, version, introduction)) = rejection::parse_rejection(&self.context, datagram) {

@@ -3,10 +3,10 @@
 //! One thread owns an [`Endpoint`] and loops over [`Endpoint::receive`], [`Endpoint::send`], [`Endpoint::flush`]
 //! and [`Endpoint::wait`]. Every `now` is `Now::monotonic`.
 //!
-//! The endpoint owns a `scheduler` and one `peer` per member in use. A peer has send queues (`queue`), a `connector`
-//! that runs handshakes, and up to three sessions. A `session` has a `channel` (`cipher`, route, `path_mtu` and
-//! `liveness`), the `sender` and `receiver` halves of loss repair with `congestion` control, and `reassembly` buffers.
-//! Only `udp`, `waker` and `resolver` perform I/O.
+//! The endpoint owns a `scheduler`, an estimator of the `uplink` rate, and one `peer` per member in use. A peer has send
+//! queues (`queue`), a `connector` that runs handshakes, and up to three sessions. A `session` has a `channel` (`cipher`,
+//! route, `path_mtu` and `liveness`), the `sender` and `receiver` halves of loss repair with `congestion` control, and
+//! `reassembly` buffers. Only `udp`, `waker` and `resolver` perform I/O.
 
 mod batch;
 mod channel;
@@ -41,6 +41,7 @@ mod socket;
 mod thread_pool;
 mod udp;
 mod unreachable;
+mod uplink;
 mod validator;
 mod waker;
 mod wire;

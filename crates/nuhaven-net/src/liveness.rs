@@ -97,6 +97,13 @@ impl Liveness {
         }
     }
 
+    /// Restarts a running timeout.
+    pub fn postpone_timeout(&mut self, now: Duration) {
+        if self.unanswered_since.is_some() && !self.is_timed_out() {
+            (self.state, self.unanswered_since) = (State::Responsive, Some(now));
+        }
+    }
+
     /// An urgent request is repeated even within the round trip, since a full queue drops a
     /// burst's end together with its tail probe.
     pub fn get_retry_time(&self, is_urgent: bool) -> Option<Duration> {

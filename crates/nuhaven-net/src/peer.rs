@@ -175,6 +175,14 @@ impl Peer {
         self.sessions.iter_mut().flatten().for_each(|session| session.drop_sent_packets(context, time));
     }
 
+    /// Drops the queued responses whose pulls have timed out. The engine has accepted them for a faster uplink, once per
+    /// repeated pull, and the copies could keep a slow one from serving anything new for minutes.
+    pub fn drop_overdue_responses(&mut self, context: &mut Context) {
+        if let Some(time) = context.now.checked_sub(PEER_TIMEOUT) {
+            self.queues.drop_packets(context, LaneSet::default().with(Lane::Pull), time);
+        }
+    }
+
     pub fn prefetch_sessions(&self) {
         self.sessions.iter().flatten().for_each(|session| prefetch_value(&**session));
     }
@@ -247,6 +255,19 @@ impl Peer {
         self.sessions[0]
             .as_deref_mut()
             .filter(|session| session.is_validated() && session.get_replacement_time().is_none())
+    }
+
+    /// Returns whether this peer is an active member that may respond to timing requests.
+    pub fn can_witness(&self, now: Duration) -> bool {
+        // This node's own queue may have caused the timeout.
+        let is_heard = now < self.last_received + PEER_TIMEOUT;
+        let is_working =
+            |session: &Session| session.is_validated() && (is_heard || !session.channel.liveness.is_timed_out());
+        self.get_expiry().is_none() && self.sessions[0].as_deref().is_some_and(is_working)
+    }
+
+    pub fn get_validated_session(&mut self) -> Option<&mut Session> {
+        self.sessions[0].as_deref_mut().filter(|session| session.is_validated())
     }
 
     /// The lanes that can send now. Also updates `context.uplink_backlog`.

@@ -10,6 +10,9 @@ use crate::wire::{EPOCH_MASK, Prefix, Report, Timestamp};
 pub const MAX_GAP_COUNT: usize = 100;
 /// A loss is reported a second time after this delay, so that a lost report costs no round trip.
 const REPEAT_DELAY: Duration = Duration::from_millis(20);
+/// A datagram is reported after this delay without a request. The request may wait in a slow link's queue for longer than
+/// the sender's timeout.
+const MAX_REPORT_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Receiver {
@@ -24,7 +27,7 @@ pub struct Receiver {
     max_size: u16,
     pub recovered_count: u8,
     min_delay: Option<Timestamp>,
-    /// The time at which a requested or repeated report is due.
+    /// The time at which the next report is due, unless a gap causes an earlier one.
     report_time: Option<Duration>,
 }
 
@@ -48,6 +51,7 @@ impl Receiver {
     pub fn accept_sequence(&mut self, context: &Context, prefix: Prefix) -> bool {
         let is_new = self.missing.accept_number(prefix.sequence, get_loss_time(context, prefix));
         self.record_prefix(context, prefix);
+        self.report_time.get_or_insert(context.now + MAX_REPORT_DELAY);
         is_new
     }
 

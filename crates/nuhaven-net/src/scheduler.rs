@@ -6,6 +6,7 @@ use nuhaven_proto::types::MemberId;
 
 use crate::context::Context;
 use crate::queue::{LANES, Lane, LaneSet};
+use crate::uplink::{ROUND_BYTES, UplinkEstimator};
 
 /// Virtual time per byte, by lane. On a saturated uplink, the lanes get shares of 32 : 32 : 2 : 2 : 2 : 2 : 1. With
 /// strict priority, an uplink that is too slow for the votes would carry no message at all.
@@ -19,6 +20,9 @@ const TURN_SECONDS: f64 = 0.004;
 const MAX_QUANTUM: usize = 128 << 10;
 /// Bounds the work of one flush.
 const MAX_FLUSH_BYTES: f64 = (4 << 20) as f64;
+/// While the estimator pauses the sequenced lanes, they send one datagram per interval. A peer that waits for a response
+/// would take a longer silence for a failure.
+const PAUSED_DATAGRAM_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Scheduler {
     /// Peers with something to send, by lane.
@@ -31,7 +35,12 @@ pub struct Scheduler {
     tokens: f64,
     refill_time: Duration,
     /// True if the last flush ran out of tokens. A turn then sends one sequenced lane, and otherwise packs all of them.
-    is_saturated: bool,
+    pub is_saturated: bool,
+    /// During a pause, the time from which the sequenced lanes may send their next datagram.
+    pause_end: Option<Duration>,
+    max_quantum: usize,
+    /// The bytes of the endpoint's total that [`Self::charge_other_bytes`] has no need to charge.
+    accounted_bytes: u64,
 }
 
 /// One peer's permission to send.
@@ -66,7 +75,16 @@ impl Scheduler {
             tokens: MAX_FLUSH_BYTES,
             refill_time: Duration::ZERO,
             is_saturated: false,
+            pause_end: None,
+            max_quantum: MAX_QUANTUM,
+            accounted_bytes: 0,
         }
+    }
+
+    pub fn apply_estimate(&mut self, now: Duration, estimator: &UplinkEstimator) {
+        self.bytes_per_second = Some(estimator.get_pacing_rate() as f64);
+        self.pause_end = estimator.is_pausing.then(|| self.pause_end.unwrap_or(now + PAUSED_DATAGRAM_INTERVAL));
+        self.max_quantum = if estimator.is_before_first_round() { ROUND_BYTES } else { MAX_QUANTUM };
     }
 
     pub fn push_peer(&mut self, lane: Lane, peer: MemberId) {
@@ -90,9 +108,15 @@ impl Scheduler {
     }
 
     pub fn start_turn(&mut self, context: &Context) -> Option<Turn> {
-        let ready_lanes = LANES.into_iter().filter(|lane| !self.ready_peers[*lane as usize].is_empty());
+        let is_paused = self.pause_end.is_some_and(|time| context.now < time);
+        let ready_lanes = self.iter_ready_lanes(if is_paused { LaneSet::UNSEQUENCED } else { LaneSet::ALL });
         let lane = ready_lanes.min_by_key(|lane| self.virtual_times[*lane as usize]).filter(|_| self.has_tokens())?;
         self.current_virtual_time = self.virtual_times[lane as usize];
+        let mut quantum =
+            self.bytes_per_second.map_or(MAX_QUANTUM, |rate| self.max_quantum.min((rate * TURN_SECONDS) as usize));
+        if let Some(pause_end) = self.pause_end.as_mut().filter(|_| LaneSet::SEQUENCED.contains(lane)) {
+            (*pause_end, quantum) = (context.now + PAUSED_DATAGRAM_INTERVAL, 1);
+        }
         Some(Turn {
             peer: self.ready_peers[lane as usize].pop_front()?,
             lane,
@@ -101,7 +125,7 @@ impl Scheduler {
                 _ if self.is_saturated => LaneSet::default().with(lane),
                 _ => LaneSet::SEQUENCED,
             },
-            quantum: self.bytes_per_second.map_or(MAX_QUANTUM, |rate| MAX_QUANTUM.min((rate * TURN_SECONDS) as usize)),
+            quantum,
             start_wire_bytes: context.batch.wire_bytes,
         })
     }
@@ -114,16 +138,35 @@ impl Scheduler {
         self.tokens > 0.0
     }
 
+    /// Accounts for the bytes that were sent outside the lanes since the last call. They take tokens if they `are_paced`.
+    pub fn charge_other_bytes(&mut self, context: &Context, are_paced: bool) {
+        let byte_count =
+            context.batch.wire_bytes - std::mem::replace(&mut self.accounted_bytes, context.batch.wire_bytes);
+        self.tokens -= if are_paced { byte_count as f64 } else { 0.0 };
+    }
+
     pub fn charge_bytes(&mut self, lane: Lane, byte_count: u64) {
         self.tokens -= byte_count as f64;
+        self.accounted_bytes += byte_count;
         self.virtual_times[lane as usize] += byte_count * LANE_COSTS[lane as usize];
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
+        let is_waiting_for_pause = self.iter_ready_lanes(LaneSet::UNSEQUENCED).next().is_none();
+        let pause_end = self.pause_end.filter(|_| is_waiting_for_pause).unwrap_or_default();
+        self.iter_ready_lanes(LaneSet::ALL).next().map(|_| self.get_token_time().max(pause_end))
+    }
+
+    /// The time from which a flush has tokens.
+    pub fn get_token_time(&self) -> Duration {
         let delay = match self.bytes_per_second {
             Some(rate) if self.tokens <= 0.0 => Duration::from_secs_f64(TURN_SECONDS / 2.0 - self.tokens / rate),
             _ => Duration::ZERO,
         };
-        self.ready_peers.iter().any(|peers| !peers.is_empty()).then_some(self.refill_time + delay)
+        self.refill_time + delay
+    }
+
+    fn iter_ready_lanes(&self, lanes: LaneSet) -> impl Iterator<Item = Lane> {
+        lanes.iter().filter(|lane| !self.ready_peers[*lane as usize].is_empty())
     }
 }

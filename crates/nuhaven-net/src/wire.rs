@@ -14,6 +14,8 @@
 //!            | 2 prefix xor                               parity of the frames of `group` datagrams from `sequence`
 //!            | 3 prefix padding                           probe; sequence is that of the next sequenced datagram
 //!            | 4 report (distance:u16 count:u16)*         each lost range starts at `next - distance`
+//!            | 5 mark:u8 send_time:u32                    timing request
+//!            | 6 mark:u8 send_time:u32 arrival_time:u32   timing response
 //! prefix     = sequence:u32 unreported_count:u16 timestamp:u32 round_trip_time:u8 group:u8
 //! report     = floor:u32 next:u32 request_nonce:u32 max_size:u16 recovered_count:u8
 //!              has_delay:u8 min_delay:u32 timestamp:u32
@@ -54,6 +56,8 @@ pub const SEQUENCED: u8 = 1;
 pub const PARITY: u8 = 2;
 pub const PROBE: u8 = 3;
 pub const REPORT: u8 = 4;
+pub const TIMING_REQUEST: u8 = 5;
+pub const TIMING_RESPONSE: u8 = 6;
 pub const REPORT_REQUEST_FLAG: u8 = 0x80;
 pub const EPOCH_SHIFT: u32 = 3;
 pub const EPOCH_MASK: u8 = 15 << EPOCH_SHIFT;
@@ -80,7 +84,7 @@ pub fn parse_sender(datagram: &[u8]) -> Option<MemberId> {
 }
 
 /// Microseconds modulo 2^32: a reading of one node's monotonic clock, or the difference between two nodes' readings.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Timestamp(pub u32);
 
 impl Timestamp {
@@ -199,6 +203,51 @@ impl Iterator for LostRanges<'_> {
     }
 }
 
+/// The purpose of a timing request. See `uplink`.
+#[derive(Clone, Copy, Debug)]
+pub enum TimingMark {
+    Round,
+    TrainStart,
+    TrainEnd,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TimingRequest {
+    pub mark: TimingMark,
+    pub send_time: Timestamp,
+}
+
+impl TimingRequest {
+    pub fn write_to(self, output: &mut Vec<u8>) {
+        output.put_u8(self.mark as u8);
+        output.put_u32_le(self.send_time.0);
+    }
+
+    fn parse(input: &mut &[u8]) -> Option<Self> {
+        let marks = [TimingMark::Round, TimingMark::TrainStart, TimingMark::TrainEnd];
+        let mark = *marks.get(usize::from(input.try_get_u8().ok()?))?;
+        Some(Self { mark, send_time: Timestamp(input.try_get_u32_le().ok()?) })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TimingResponse {
+    pub request: TimingRequest,
+    /// When the request reached the responder, on its clock.
+    pub arrival_time: Timestamp,
+}
+
+impl TimingResponse {
+    pub fn write_to(self, output: &mut Vec<u8>) {
+        self.request.write_to(output);
+        output.put_u32_le(self.arrival_time.0);
+    }
+
+    fn parse(input: &mut &[u8]) -> Option<Self> {
+        Some(Self { request: TimingRequest::parse(input)?, arrival_time: Timestamp(input.try_get_u32_le().ok()?) })
+    }
+}
+
 #[derive(Debug)]
 pub enum Plaintext<'a> {
     Unsequenced(&'a [u8]),
@@ -206,6 +255,8 @@ pub enum Plaintext<'a> {
     Parity(Prefix, &'a [u8]),
     Probe(Prefix),
     Report(Report, LostRanges<'a>),
+    TimingRequest(TimingRequest),
+    TimingResponse(TimingResponse),
 }
 
 impl<'a> Plaintext<'a> {
@@ -222,6 +273,8 @@ impl<'a> Plaintext<'a> {
                 let report = Report::parse(&mut input)?;
                 Self::Report(report, LostRanges { input, next_sequence: report.next })
             }
+            TIMING_REQUEST => Self::TimingRequest(TimingRequest::parse(&mut input)?),
+            TIMING_RESPONSE => Self::TimingResponse(TimingResponse::parse(&mut input)?),
             _ => return None,
         };
         Some((plaintext, flags))

@@ -136,6 +136,7 @@ fn register_transport(registry: &mut Registry, transport: &nuhaven_net::Counters
     register_counters(registry, &counters);
     let gauges = [
         ("sessions", "Established sessions", transport.session_count),
+        ("pacing_bytes_per_second", "Configured or measured uplink rate", transport.pacing_rate),
         ("queued_bytes", "Bytes in send queues", transport.queued_bytes),
         ("buffered_bytes", "Bytes held for reassembly and repair", transport.buffered_bytes),
     ];

@@ -175,6 +175,11 @@ impl Limits {
         self.min_cost.max(message_size as f64)
     }
 
+    /// Applies the result of [`crate::types::SendQueues::get_reduced_uplink_rate`].
+    pub fn set_reduced_uplink_rate(&mut self, settings: &Settings, reduced_rate: Option<u64>) {
+        self.uplink_rate = reduced_rate.unwrap_or(settings.uplink_bytes_per_second).min(MAX_UPLINK) as f64;
+    }
+
     /// Returns the bytes that the uplink sends in `duration`.
     pub fn get_uplink_bytes(&self, duration: Duration) -> usize {
         (self.uplink_rate * duration.as_secs_f64()) as usize

@@ -255,6 +255,11 @@ pub trait SendQueues {
     /// Returns the bytes of [`Class::Pull`] packets that have arrived from all peers, including incomplete packets.
     fn get_response_byte_count(&self) -> u64;
 
+    /// Returns the pacing rate in bytes per second, while the uplink is measured to be slower than its setting.
+    fn get_reduced_uplink_rate(&self) -> Option<u64> {
+        None
+    }
+
     /// Returns the uplink's backlog once the transport has got `transmits` too.
     fn add_to_backlog(&self, transmits: &[Transmit]) -> usize {
         self.get_uplink_backlog() + transmits.iter().map(|transmit| transmit.bytes.len()).sum::<usize>()

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use nuhaven_proto::types::Class;
 use smallvec::SmallVec;
 
+use crate::Config;
 use crate::channel::Channel;
 use crate::cipher::{Cipher, Decrypted};
 use crate::congestion::INITIAL_WINDOW;
@@ -17,13 +18,20 @@ use crate::liveness::Liveness;
 use crate::parity::{GroupPart, ParityDecoder};
 use crate::path_mtu::PathMtu;
 use crate::queue::{LaneSet, PeerQueues};
+use crate::rate_limit::RateLimit;
 use crate::reassembly::Reassembly;
 use crate::receiver::Receiver;
 use crate::scheduler::Turn;
 use crate::sender::Sender;
 use crate::socket::Route;
 use crate::validator::{Challenge, Verdict};
-use crate::wire::{self, Frame, LostRanges, Plaintext, Prefix, Report, Timestamp};
+use crate::wire::{
+    self, Frame, LostRanges, Plaintext, Prefix, Report, Timestamp, TimingMark, TimingRequest, TimingResponse,
+};
+
+/// Timing responses are not paced, so each session gets this many at once, and then one per interval.
+const TIMING_RESPONSE_BURST: u32 = 16;
+const TIMING_RESPONSE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Session {
     pub channel: Channel,
@@ -37,6 +45,7 @@ pub struct Session {
     /// True if a handshake could find another route. Unacknowledged traffic then checks that this one works.
     pub has_alternative_route: bool,
     next_unsequenced_id: u32,
+    timing_response_limit: RateLimit,
     /// The time of the last authenticated datagram.
     pub last_received: Duration,
 }
@@ -53,6 +62,7 @@ impl Session {
             challenge: None,
             has_alternative_route: false,
             next_unsequenced_id: 0,
+            timing_response_limit: RateLimit::default(),
             last_received: context.now,
         })
     }
@@ -110,6 +120,8 @@ impl Session {
             }
             Plaintext::Probe(prefix) => self.receiver.advance_to(context, prefix, prefix.sequence),
             Plaintext::Report(report, lost_ranges) => self.handle_report(context, report, lost_ranges),
+            Plaintext::TimingRequest(request) => self.handle_timing_request(context, request),
+            Plaintext::TimingResponse(response) => context.timing_responses.push(response),
         }
         if flags & wire::REPORT_REQUEST_FLAG != 0 {
             self.receiver.request_report(context.now, decrypted.nonce);
@@ -200,6 +212,21 @@ impl Session {
         self.channel.send_datagram(context, wire::PROBE, is_report_requested, |output| prefix.write_to(output));
     }
 
+    pub fn send_timing_request(&mut self, context: &mut Context, mark: TimingMark) {
+        let request = TimingRequest { mark, send_time: Timestamp::from_time(context.now) };
+        self.channel.send_datagram(context, wire::TIMING_REQUEST, false, |output| request.write_to(output));
+    }
+
+    /// Sends about `byte_count` bytes, including headers, in equal datagrams without frames.
+    pub fn send_padding(&mut self, context: &mut Context, byte_count: usize) {
+        let datagram_count = byte_count.div_ceil(self.channel.path_mtu.mtu.min(Config::MIN_MTU));
+        for _ in 0..datagram_count {
+            let size = (byte_count / datagram_count).saturating_sub(self.channel.get_overhead() + wire::KIND_SIZE);
+            self.channel
+                .send_datagram(context, wire::UNSEQUENCED, false, |output| output.resize(output.len() + size, 0));
+        }
+    }
+
     pub fn next_deadline(&self) -> Option<Duration> {
         find_earliest([
             self.sender.as_ref().and_then(|sender| sender.next_deadline()),
@@ -214,6 +241,9 @@ impl Session {
         self.reassembly.drop_expired(context, now);
         if let Some((report, lost_ranges)) = self.receiver.poll_report(now) {
             self.channel.send_datagram(context, wire::REPORT, false, |output| report.write_to(output, lost_ranges));
+        }
+        if context.is_uplink_draining {
+            self.channel.liveness.postpone_timeout(now);
         }
         if self.channel.liveness.handle_timeout(now) {
             self.drop_sent_packets(context, Duration::MAX);
@@ -248,6 +278,13 @@ impl Session {
             self.sender.as_ref().map_or((0, 0), |sender| (sender.first_sequence, sender.next_sequence()));
         let round_trip_time = self.channel.liveness.round_trip_time;
         Prefix { sequence, floor, timestamp: Timestamp::from_time(now), round_trip_time, group: 0 }
+    }
+
+    fn handle_timing_request(&mut self, context: &mut Context, request: TimingRequest) {
+        if self.timing_response_limit.try_take_token(context.now, TIMING_RESPONSE_INTERVAL, TIMING_RESPONSE_BURST) {
+            let response = TimingResponse { request, arrival_time: Timestamp::from_time(context.arrival_time) };
+            self.channel.send_datagram(context, wire::TIMING_RESPONSE, false, |output| response.write_to(output));
+        }
     }
 
     fn handle_report(&mut self, context: &mut Context, report: Report, lost_ranges: LostRanges<'_>) {

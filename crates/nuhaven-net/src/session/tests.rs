@@ -68,11 +68,12 @@ fn generate_plaintext(random: &mut ChaCha8Rng, sequence: u32) -> Vec<u8> {
         0 => u32::MAX >> random.random_range(0..3),
         _ => sequence.saturating_add_signed(random.random_range(-60..10)),
     });
-    let kind = random.random_range(wire::UNSEQUENCED..=wire::REPORT);
+    let kind = random.random_range(wire::UNSEQUENCED..=wire::TIMING_RESPONSE);
     let mut output = vec![kind | random.random::<u8>() & (wire::REPORT_REQUEST_FLAG | wire::EPOCH_MASK)];
     let timestamp = Timestamp(random.random());
     match kind {
         wire::UNSEQUENCED => {}
+        wire::TIMING_REQUEST | wire::TIMING_RESPONSE => output.extend([(); 9].map(|()| random.random_range(0..4u8))),
         wire::REPORT => {
             let min_delay = random.random_ratio(1, 2).then(|| timestamp - Timestamp(random.random()));
             let (max_size, recovered_count) = (random.random::<u16>() >> random.random_range(0..10), random.random());
@@ -154,6 +155,16 @@ fn false_loss_reports_add_at_most_half_of_the_traffic() {
     // The initial credit, 10 s of refill and 6% of headers come on top.
     let max_bytes = (new_bytes * 3 / 2 + 2 * INITIAL_WINDOW as u64 + 160_000) * 106 / 100;
     assert!((new_bytes * 3 / 2..max_bytes).contains(&wire_bytes), "{wire_bytes} bytes were sent for {new_bytes}");
+}
+
+#[test]
+fn timing_requests_cause_a_bounded_rate_of_responses() {
+    let mut fixture = Fixture::new();
+    for nonce in 0..10_000 {
+        fixture.context.now += Duration::from_millis(1);
+        fixture.receive_plaintext(nonce, &[wire::TIMING_REQUEST, 0, 0, 0, 0, 0]);
+    }
+    assert!((50..=66).contains(&fixture.context.batch.datagram_count));
 }
 
 #[test]

@@ -11,3 +11,4 @@ mod network;
 mod path_mtu;
 mod sessions;
 mod slow_links;
+mod uplink_rate;

@@ -61,6 +61,9 @@ pub struct Medium {
     pub is_blocked: Box<dyn Fn(&Datagram) -> bool + Send>,
     /// The link over which node 0 receives.
     pub bottleneck: Option<Bottleneck>,
+    /// Links by the address that sends or receives over them.
+    pub uplinks: HashMap<SocketAddr, Bottleneck>,
+    pub downlinks: HashMap<SocketAddr, Bottleneck>,
     in_flight: HashMap<SocketAddr, BTreeMap<Duration, Vec<Datagram>>>,
 }
 
@@ -78,10 +81,13 @@ impl Medium {
         {
             return None;
         }
-        let start = match self.bottleneck.as_mut().filter(|_| datagram.destination == get_address(0)) {
-            Some(bottleneck) => bottleneck.enqueue_packet(now, datagram.bytes.len() + 28)?,
-            None => now,
-        };
+        let links = [
+            self.uplinks.get_mut(&datagram.source),
+            self.downlinks.get_mut(&datagram.destination),
+            self.bottleneck.as_mut().filter(|_| datagram.destination == get_address(0)),
+        ];
+        let wire_size = datagram.bytes.len() + 28;
+        let start = links.into_iter().flatten().try_fold(now, |time, link| link.enqueue_packet(time, wire_size))?;
         for _ in 0..=u8::from(self.random.random_bool(self.duplicate_probability)) {
             let delay = self.one_way_delay + self.jitter.mul_f64(self.random.random());
             self.inject_datagram(start + delay, datagram.clone());
@@ -187,6 +193,8 @@ impl Network {
             one_way_delay: Duration::from_millis(ROUND_TRIP_MILLIS / 2),
             is_blocked: Box::new(|_| false),
             bottleneck: None,
+            uplinks: HashMap::new(),
+            downlinks: HashMap::new(),
             send_count: 0,
             send_loss_probability: 0.0,
         };

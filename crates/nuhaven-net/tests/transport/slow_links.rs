@@ -163,8 +163,7 @@ fn control_packets_pass_a_slow_modem_within_400_ms_if_uplink_mbit_is_below_its_r
 }
 
 #[test]
-#[should_panic(expected = "known issue F14:")]
-fn known_issue_f14_control_packets_pass_a_slow_modem_within_400_ms_at_the_default_uplink_mbit() {
+fn control_packets_pass_a_slow_modem_within_400_ms_at_the_default_uplink_mbit() {
     let p99_millis = measure_control_p99_behind_modem(get_default_uplink_mbit());
-    assert!(p99_millis < 400, "known issue F14: p99_millis {p99_millis}");
+    assert!(p99_millis < 400, "p99_millis {p99_millis}");
 }

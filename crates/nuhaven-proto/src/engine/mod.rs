@@ -500,6 +500,7 @@ impl Protocol for Engine {
     fn poll_output(&mut self, now: Now, queues: &dyn SendQueues, output: &mut Output) {
         self.set_time(now);
         let now = self.now.monotonic;
+        self.limits.set_reduced_uplink_rate(&self.settings, queues.get_reduced_uplink_rate());
         self.release_durable_outputs();
         self.send_own_messages(queues);
         let is_maintenance_due = now >= self.get_maintenance_time() || self.timers.maintained_at.is_zero();
