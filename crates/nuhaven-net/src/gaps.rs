@@ -16,6 +16,11 @@ impl<T: Copy> GapList<T> {
         number >= self.end || self.find_gap(number).is_some()
     }
 
+    /// Returns the value of the gap that contains `number`.
+    pub fn get_value(&self, number: u32) -> Option<T> {
+        Some(self.gaps[self.find_gap(number)?].1)
+    }
+
     /// Records that all numbers below `end` exist.
     pub fn extend_to(&mut self, end: u32, value: T) {
         if end > self.end {

@@ -33,6 +33,7 @@ mod rate_limit;
 mod reassembly;
 mod receiver;
 mod rejection;
+mod reordering;
 mod resolver;
 mod scheduler;
 mod sender;

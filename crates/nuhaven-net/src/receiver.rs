@@ -1,9 +1,10 @@
 //! The receiving half of loss repair: duplicate detection, gap tracking and reports.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use crate::context::{Context, find_earliest};
 use crate::gaps::GapList;
+use crate::reordering::ReorderingWindow;
 use crate::wire::{EPOCH_MASK, Prefix, Report, Timestamp};
 
 /// A report with this many ranges fits in one datagram at the minimum path MTU.
@@ -16,8 +17,11 @@ const MAX_REPORT_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Receiver {
-    /// Missing sequence numbers, with the time from which they count as lost.
+    /// Missing sequence numbers, with the time at which they were first missed.
     missing: GapList<Duration>,
+    /// The same for datagrams that parity has reconstructed. They count as lost unless they arrive within `reordering`.
+    recoveries: VecDeque<(u32, Duration)>,
+    reordering: ReorderingWindow,
     /// `missing` has no information below this sequence number.
     floor: u32,
     /// The `next` of the last report.
@@ -25,7 +29,7 @@ pub struct Receiver {
     request_nonce: u32,
     epoch: u8,
     max_size: u16,
-    pub recovered_count: u8,
+    recovered_count: u8,
     min_delay: Option<Timestamp>,
     /// The time at which the next report is due, unless a gap causes an earlier one.
     report_time: Option<Duration>,
@@ -43,13 +47,42 @@ impl Receiver {
 
     /// Records that all sequence numbers below `end` were sent.
     pub fn advance_to(&mut self, context: &Context, prefix: Prefix, end: u32) {
-        self.missing.extend_to(end, get_loss_time(context, prefix));
+        self.missing.extend_to(end, context.arrival_time);
         self.record_prefix(context, prefix);
     }
 
     /// Returns false if `prefix.sequence` was already accepted or abandoned.
     pub fn accept_sequence(&mut self, context: &Context, prefix: Prefix) -> bool {
-        let is_new = self.missing.accept_number(prefix.sequence, get_loss_time(context, prefix));
+        let index = self.recoveries.iter().position(|(sequence, _)| *sequence == prefix.sequence);
+        let recovery = index.and_then(|index| self.recoveries.remove(index));
+        // A retransmission has a new sequence number, so this datagram was overtaken.
+        if let Some(gap_time) = self.missing.get_value(prefix.sequence).or(recovery.map(|(_, time)| time)) {
+            self.reordering.record_delay(context.arrival_time.saturating_sub(gap_time));
+        }
+        self.insert_sequence(context, prefix)
+    }
+
+    /// Like [`Self::accept_sequence`], for a datagram that parity has reconstructed.
+    pub fn accept_recovery(&mut self, context: &Context, prefix: Prefix) -> bool {
+        let gap_time = self.missing.get_value(prefix.sequence).unwrap_or(context.arrival_time);
+        let is_new = self.insert_sequence(context, prefix);
+        self.recoveries.extend(is_new.then_some((prefix.sequence, gap_time)));
+        self.count_recoveries(context.now);
+        is_new
+    }
+
+    fn count_recoveries(&mut self, now: Duration) {
+        let window = self.reordering.get_duration();
+        while self.recoveries.len() > MAX_GAP_COUNT
+            || self.recoveries.front().is_some_and(|(_, gap_time)| *gap_time + window <= now)
+        {
+            self.recoveries.pop_front();
+            self.recovered_count = self.recovered_count.wrapping_add(1);
+        }
+    }
+
+    fn insert_sequence(&mut self, context: &Context, prefix: Prefix) -> bool {
+        let is_new = self.missing.accept_number(prefix.sequence, context.arrival_time);
         self.record_prefix(context, prefix);
         self.report_time.get_or_insert(context.now + MAX_REPORT_DELAY);
         is_new
@@ -58,21 +91,22 @@ impl Receiver {
     /// Schedules a report for the time at which every datagram so far has arrived or counts as lost.
     pub fn request_report(&mut self, now: Duration, nonce: u32) {
         self.request_nonce = self.request_nonce.max(nonce);
-        let time = self.missing.gaps.back().map_or(now, |(_, loss_time)| *loss_time);
+        let time = self.missing.gaps.back().map_or(now, |(_, gap_time)| *gap_time + self.reordering.get_duration());
         self.report_time = find_earliest([self.report_time, Some(time)]);
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
         let gaps = &self.missing.gaps;
         let unreported = gaps.get(gaps.partition_point(|(range, _)| range.end <= self.reported_end));
-        find_earliest([self.report_time, unreported.map(|(_, loss_time)| *loss_time)])
+        find_earliest([self.report_time, unreported.map(|(_, gap_time)| *gap_time + self.reordering.get_duration())])
     }
 
     /// Returns a report and its lost ranges if one is due.
     pub fn poll_report(&mut self, now: Duration) -> Option<(Report, impl Iterator<Item = Range<u32>>)> {
         self.next_deadline().filter(|deadline| *deadline <= now)?;
-        let gaps = &self.missing.gaps;
-        let lost_count = gaps.iter().take_while(|(_, loss_time)| *loss_time <= now).count();
+        self.count_recoveries(now);
+        let (gaps, window) = (&self.missing.gaps, self.reordering.get_duration());
+        let lost_count = gaps.iter().take_while(|(_, gap_time)| *gap_time + window <= now).count();
         let lost_ranges = gaps.range(..lost_count).map(|(range, _)| range.clone());
         let has_new_loss = lost_ranges.clone().next_back().is_some_and(|range| range.end > self.reported_end);
         self.report_time = has_new_loss.then_some(now + REPEAT_DELAY);
@@ -90,14 +124,10 @@ impl Receiver {
     }
 
     fn record_prefix(&mut self, context: &Context, prefix: Prefix) {
+        self.reordering.update(context.now, prefix.round_trip_time);
         let delay = Timestamp::from_time(context.arrival_time) - prefix.timestamp;
         self.min_delay = Some(self.min_delay.map_or(delay, |min_delay| min_delay.min(delay)));
         self.floor = self.floor.max(prefix.floor).max(self.missing.limit_count(MAX_GAP_COUNT));
         self.missing.abandon_below(self.floor);
     }
-}
-
-/// A gap that jitter caused closes within a small fraction of the round-trip time.
-fn get_loss_time(context: &Context, prefix: Prefix) -> Duration {
-    context.arrival_time + prefix.round_trip_time / 16 + Duration::from_millis(1)
 }

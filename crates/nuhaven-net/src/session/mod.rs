@@ -355,9 +355,8 @@ impl Session {
         handler: &mut impl FnMut(Class, Bytes),
     ) {
         if let Some((sequence, body)) = self.parity_decoder.insert_part(first.sequence, part, body)
-            && self.receiver.accept_sequence(context, Prefix { sequence, ..first })
+            && self.receiver.accept_recovery(context, Prefix { sequence, ..first })
         {
-            self.receiver.recovered_count = self.receiver.recovered_count.wrapping_add(1);
             context.counters.recovered_datagrams += 1;
             context.record_loss();
             self.deliver_frames(context, &body, true, handler);

@@ -95,10 +95,9 @@ fn tenth_of_the_capacity_has_a_p99_below_two_seconds_at_a_constant_delay() {
 }
 
 #[test]
-#[should_panic(expected = "known issue F1:")]
-fn known_issue_f1_tenth_of_the_capacity_has_a_p99_below_two_seconds_despite_reordering() {
+fn tenth_of_the_capacity_has_a_p99_below_two_seconds_despite_reordering() {
     let p99_millis = measure_p99_with_jitter(20, 60);
-    assert!(p99_millis < 2000, "known issue F1: p99_millis {p99_millis}");
+    assert!(p99_millis < 2000, "p99_millis {p99_millis}");
 }
 
 /// Sends 4.8 MB from six peers, which takes 3.4 s at 1,000 datagrams/s. Returns the duration in milliseconds.
