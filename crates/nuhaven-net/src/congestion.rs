@@ -10,8 +10,8 @@ use crate::delay::{DelayEstimator, DelaySample};
 /// The unit of Cubic's formulas: the segment of the TCP flows that share the link.
 const SEGMENT_SIZE: f64 = 1500.0;
 const MIN_WINDOW: f64 = 2.0 * SEGMENT_SIZE;
-/// Heavy loss without any queue, as on a weak radio link, reduces the window only to this size. Behind a policer, the
-/// sender's retransmit credit limits the waste.
+/// Heavy loss without any queue, as on a weak radio link, reduces the window only to this size, while new bytes pay
+/// for the retransmissions. Behind a policer, a window that is too large loses more than that.
 const MIN_LOSSY_WINDOW: f64 = (32 << 10) as f64;
 /// Carries a stripe from its first message on, at a round-trip time of 160 ms, to a receiver that pauses for 500 ms.
 pub const INITIAL_WINDOW: usize = 512 << 10;
@@ -111,6 +111,8 @@ pub struct Feedback {
     /// The sequence number of the next datagram to send.
     pub next_sequence: u32,
     pub delay: Option<DelaySample>,
+    /// Retransmissions have spent more credit than new bytes have earned.
+    pub is_loss_excessive: bool,
 }
 
 impl CongestionWindow {
@@ -235,7 +237,7 @@ impl CongestionWindow {
                 // The part of the window that was not in use says nothing about the path.
                 self.size = (feedback.in_flight_bytes as f64).clamp(self.size / 2.0, self.size);
             }
-            self.start_reduction(now, round_trip_time, feedback.next_sequence);
+            self.start_reduction(now, round_trip_time, feedback);
             std::mem::take(&mut self.losses).lost_bytes
         };
         if let Some(reduction) = &mut self.reduction {
@@ -245,7 +247,7 @@ impl CongestionWindow {
         true
     }
 
-    fn start_reduction(&mut self, now: Duration, round_trip_time: Duration, end_sequence: u32) {
+    fn start_reduction(&mut self, now: Duration, round_trip_time: Duration, feedback: &Feedback) {
         let previous_size = self.size;
         if now >= self.next_backoff_time {
             self.next_backoff_time = now + round_trip_time * BACKOFF_ROUND_COUNT;
@@ -256,9 +258,10 @@ impl CongestionWindow {
         let is_shrinking = self.reduction.as_ref().is_some_and(|last| previous_size < last.plateau_size);
         let plateau_size = previous_size * if is_shrinking { (1.0 + CUBIC_BETA) / 2.0 } else { 1.0 };
         let plateau_seconds = ((plateau_size - previous_size * CUBIC_BETA) / CUBIC_BYTES_PER_SECOND_CUBED).cbrt();
-        let min_window = if now < self.queue_expiry { MIN_WINDOW } else { MIN_LOSSY_WINDOW.min(previous_size) };
+        let is_path_limited = now < self.queue_expiry || feedback.is_loss_excessive;
+        let min_window = if is_path_limited { MIN_WINDOW } else { MIN_LOSSY_WINDOW.min(previous_size) };
         self.reduction = Some(Reduction {
-            end_sequence,
+            end_sequence: feedback.next_sequence,
             delivered_size: previous_size,
             // One heavy loss may be a paused receiver's full socket buffer. A second one is the path's limit.
             min_size: min_window.max(previous_size / if self.is_congested() { 4.0 } else { 2.0 }),

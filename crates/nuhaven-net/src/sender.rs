@@ -25,6 +25,7 @@ const MAX_STREAM_GAP: Duration = Duration::from_millis(120);
 const MAX_ENTRY_COUNT: usize = 16_384;
 /// Retransmissions spend credit, and each new byte earns half a byte. This bounds what false reports can cost.
 const MAX_RETRANSMIT_CREDIT: isize = MAX_WINDOW as isize;
+const INITIAL_RETRANSMIT_CREDIT: isize = 2 * INITIAL_WINDOW as isize;
 /// A session without credit waits until this rate has paid for its retransmission.
 const CREDIT_BYTES_PER_SECOND: f64 = 16_000.0;
 
@@ -99,7 +100,7 @@ impl Sender {
             in_flight_bytes: 0,
             memory_bytes: 0,
             window: CongestionWindow::new(round_trip_time),
-            retransmit_credit: 2 * INITIAL_WINDOW as isize,
+            retransmit_credit: INITIAL_RETRANSMIT_CREDIT,
             credit_time: Duration::ZERO,
             resume_time: None,
             recovered_count: 0,
@@ -242,6 +243,7 @@ impl Sender {
             in_flight_bytes: self.in_flight_bytes,
             next_sequence: self.next_sequence(),
             delay,
+            is_loss_excessive: self.retransmit_credit < INITIAL_RETRANSMIT_CREDIT,
             ..Feedback::default()
         };
         if feedback.reported_count > 0 {

@@ -118,8 +118,7 @@ fn backlog_arrives_within_five_seconds_through_a_queue_of_1000_datagrams_per_sec
 }
 
 #[test]
-#[should_panic(expected = "known issue F13:")]
-fn known_issue_f13_backlog_arrives_within_five_seconds_through_a_policer_of_1000_datagrams_per_second() {
+fn backlog_arrives_within_five_seconds_through_a_policer_of_1000_datagrams_per_second() {
     const MAX_TOKEN_COUNT: u32 = 100;
     let mut network = create_network(6, get_default_uplink_mbit(), 20, 0);
     let token_count = Arc::new(AtomicU32::new(MAX_TOKEN_COUNT));
@@ -134,7 +133,7 @@ fn known_issue_f13_backlog_arrives_within_five_seconds_through_a_policer_of_1000
         || token_count.store(MAX_TOKEN_COUNT.min(token_count.load(Ordering::Relaxed) + 1), Ordering::Relaxed);
     let millis = measure_catch_up(&mut network, add_token);
     assert!((3200..TIMEOUT_MILLIS).contains(&millis), "precondition: the policer applies and all arrives: {millis} ms");
-    assert!(millis < 5000, "known issue F13: the catch-up took {millis} ms");
+    assert!(millis < 5000, "the catch-up took {millis} ms");
 }
 
 /// Sends a burst of 360 KB every 10 s, and a control packet every 100 ms, through a modem of 1 Mbit/s with a queue of 2 s.
