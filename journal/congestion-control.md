@@ -61,6 +61,11 @@ Single runs, each on top of the rows before it.
 
 Congestion control added no latency in those 96-node runs: p99 was 867, 858 and 798 ms with it, and 884, 906 and 805 ms with reductions disabled.
 
+## No parity under a backlog
+
+Parity takes a twenty-fifth of a burst. While more bytes wait for the uplink than a flush can send, it delays those, so a turn then gets none. With 16 peers on a full uplink of 200 Mbit/s
+and 0.5% loss, packets of 64 KiB per second rose from 340 and 349 to 350 and 353 in two consecutive seconds. At half that load, parity repairs as before. The cost is a round trip for each loss under a backlog.
+
 ## Wrong guesses
 
 - The Cubic model in the tests beat the first design 13.5 : 5.7, while Linux's Cubic lost to it 5.0 : 14.0. The model only guards against regressions.

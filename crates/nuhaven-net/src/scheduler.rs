@@ -52,6 +52,8 @@ pub struct Turn {
     /// The lanes that may be sent.
     pub lanes: LaneSet,
     pub quantum: usize,
+    /// More bytes wait for the uplink than this flush can send.
+    pub has_backlog: bool,
     start_wire_bytes: u64,
 }
 
@@ -126,6 +128,7 @@ impl Scheduler {
                 _ => LaneSet::SEQUENCED,
             },
             quantum,
+            has_backlog: context.uplink_backlog as f64 > self.tokens,
             start_wire_bytes: context.batch.wire_bytes,
         })
     }

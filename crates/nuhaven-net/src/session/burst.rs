@@ -34,6 +34,7 @@ pub fn send_burst(
     // Shards are erasure-coded already.
     let needs_parity = context.now < context.parity_until
         && count_frame_bytes(LaneSet::default().with(Lane::Shard)) == 0
+        && !turn.has_backlog
         && max_capacity <= parity::MAX_BODY_SIZE
         && !sender.is_limited_by_path(frame_bytes)
         && datagram_count.min(turn.quantum / max_capacity + 1) >= parity::MIN_BURST_SIZE;

@@ -109,6 +109,29 @@ fn tail_loss_is_repaired_in_one_round_trip_and_enables_parity() {
 }
 
 #[test]
+fn saturated_uplink_carries_no_parity() {
+    let rate = 25_000_000;
+    let mut network = Network::new_connected(17, Config { uplink_bytes_per_second: Some(rate), ..Config::default() });
+    network.lock_medium().loss_probability = 0.005;
+    let count_recoveries =
+        |network: &Network| (1..17).map(|index| network.get_counters(index).recovered_datagrams).sum();
+    let mut run_load = |packet_count: usize| {
+        let start_count: u64 = count_recoveries(&network);
+        for step in 0..50 {
+            (0..packet_count)
+                .for_each(|index| drop(network.send_packet(0, 1 + (step + index) % 16, Class::Push, 65_536)));
+            network.run_for(20);
+            network.lock_medium().log.clear();
+        }
+        println!("{} packets were delivered in 1 s", network.delivered.drain(..).count());
+        count_recoveries(&network) - start_count
+    };
+    // 13 MB/s, and then 52 MB/s.
+    let recovery_counts = [4, 4, 16, 16].map(&mut run_load);
+    assert!(recovery_counts[1] > 20 && recovery_counts[3] == 0, "recovery_counts {recovery_counts:?}");
+}
+
+#[test]
 fn shards_follow_injected_messages_and_are_repaired_without_parity() {
     let mut network = Network::new_connected(2, Config::default());
     let [shard, message] = [Class::Shard, Class::Inject].map(|class| network.send_packet(0, 1, class, 350));

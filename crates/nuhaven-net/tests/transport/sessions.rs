@@ -65,19 +65,25 @@ fn peer_reconnects_at_its_first_retry_after_a_restart_loop() {
 }
 
 #[test]
-fn returning_peer_gets_no_pushes_from_its_outage() {
-    let mut network = Network::new_connected(2, Config::default());
-    network.endpoints.remove(&1);
-    for _ in 0..400 {
-        network.send_packet(0, 1, Class::Push, 10_000);
-        network.run_for(10);
+fn returning_peer_gets_no_pushes_or_shards_from_its_outage() {
+    for relayed_class in [Class::Push, Class::Shard] {
+        let mut network = Network::new_connected(2, Config::default());
+        network.endpoints.remove(&1);
+        for _ in 0..400 {
+            network.send_packet(0, 1, relayed_class, 10_000);
+            network.run_for(10);
+        }
+        network.restart_node(1);
+        network.assert_delivery(1, 0, 1000);
+        let expected = network.send_packet(0, 1, relayed_class, 10_000);
+        network.run_for(1000);
+        network.delivered.retain(|(_, _, class, _)| *class == relayed_class);
+        assert!(
+            network.delivered == [expected],
+            "{} packets of {relayed_class:?} were delivered",
+            network.delivered.len()
+        );
     }
-    network.restart_node(1);
-    network.assert_delivery(1, 0, 1000);
-    let expected = network.send_packet(0, 1, Class::Push, 10_000);
-    network.run_for(1000);
-    network.delivered.retain(|(_, _, class, _)| *class == Class::Push);
-    assert!(network.delivered == [expected], "{} pushes were delivered", network.delivered.len());
 }
 
 #[test]
