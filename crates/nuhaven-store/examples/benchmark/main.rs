@@ -49,6 +49,9 @@ struct Arguments {
     abandoned_count: usize,
     #[arg(long, default_value_t = 0)]
     abandoned_payload_size: usize,
+    /// Give every message a subject, a priority and an area, and search by them too.
+    #[arg(long)]
+    attributes: bool,
     /// Skip the reads that follow the restarts.
     #[arg(long)]
     skip_reads: bool,
@@ -109,6 +112,9 @@ fn main() -> Result<()> {
         return Ok(());
     }
     search::measure_searches(&reader, &references, directory.path())?;
+    if arguments.attributes {
+        search::measure_attribute_searches(&reader, &references, directory.path())?;
+    }
     evict_page_cache(directory.path())?;
 
     for (name, with_payload) in [("replay, cold", true), ("replay, warm", true), ("replay of headers", false)] {
@@ -180,8 +186,10 @@ fn append_abandoned_messages(arguments: &Arguments, writer: &mut Writer, flusher
 fn measure_appends(arguments: &Arguments, mut writer: Writer, flusher: Flusher) -> Result<Vec<MessageRef>> {
     let (commit_sender, commit_receiver) = mpsc::sync_channel(16);
     let disk_thread = std::thread::spawn(move || run_disk_thread(flusher, &commit_receiver));
-    let (mut messages, start) =
-        (workload::generate_messages(arguments.mean_payload_size).take(arguments.message_count), Instant::now());
+    let (mut messages, start) = (
+        workload::generate_messages(arguments.mean_payload_size, arguments.attributes).take(arguments.message_count),
+        Instant::now(),
+    );
     let (mut open_headers, mut references, mut engine_time) = (VecDeque::new(), Vec::new(), Duration::ZERO);
     for sent_count in (0..arguments.message_count).step_by(arguments.batch_size) {
         let batch = messages.by_ref().take(arguments.batch_size).collect::<Result<Vec<_>>>()?;

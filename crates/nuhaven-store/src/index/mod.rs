@@ -4,6 +4,7 @@
 //! covered by a [`run`] from key hashes to positions. The [`recent`] ones also keep their [`MemoryIndex`].
 //! Every segment has [`postings`] for searches.
 
+mod attribute_terms;
 mod item_table;
 pub mod page;
 pub mod postings;

@@ -9,6 +9,7 @@ use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
 use super::INDEX_MASK;
+use super::attribute_terms::{AreaQuery, EVERYWHERE, is_area_term};
 use super::page::{BODY_SIZE, PageFile, PageWriter};
 use super::terms::{Clause, Term, TermRange, iter_entry_terms};
 use crate::entry::StoredEntry;
@@ -44,17 +45,31 @@ impl Postings {
     /// Returns the indexes of the entries that meet all `clauses`.
     pub fn find_candidates(&self, clauses: &[Clause]) -> FixedBitSet {
         let mut candidates = create_full_set(self.entry_count);
-        for clause in clauses {
-            let mut matches = FixedBitSet::with_capacity(candidates.len());
-            insert_matches(&mut matches, self.postings.iter().copied(), &clause.ranges);
+        for Clause { ranges, area, .. } in clauses {
+            let mut matches = area.map_or_else(FixedBitSet::new, |_| self.find_entries_without_area());
+            let has_term = |term| ranges.get(find_range_index(ranges, term)).is_some_and(|range| range.contains(&term));
+            let postings = self.postings.iter().copied().filter(|posting| has_term(posting >> INDEX_BITS));
+            matches.grow(candidates.len());
+            insert_matches(&mut matches, postings, area.as_ref());
             candidates &= matches;
         }
         candidates
     }
 
+    fn find_entries_without_area(&self) -> FixedBitSet {
+        let mut entries = create_full_set(self.entry_count);
+        let area_postings = self.postings.iter().filter(|&posting| is_area_term(posting >> INDEX_BITS));
+        area_postings.for_each(|posting| entries.remove((posting & INDEX_MASK) as usize));
+        entries
+    }
+
     /// Returns the size of the file.
     pub fn write_file(&self, file_system: &dyn FileSystem, target: PageFile) -> Result<u64, StoreError> {
-        let mut postings = self.postings.clone();
+        let (mut postings, entries_without_area) = (self.postings.clone(), self.find_entries_without_area());
+        let has_areas = !entries_without_area.is_full();
+        if has_areas {
+            postings.extend(entries_without_area.ones().map(|index| EVERYWHERE << INDEX_BITS | index as u64));
+        }
         postings.sort_unstable();
         let page_count = postings.len().div_ceil(POSTINGS_PER_PAGE);
         let pages_per_group = page_count.div_ceil(MAX_GROUP_COUNT).max(1);
@@ -64,6 +79,7 @@ impl Postings {
             pages_per_group: pages_per_group as u32,
             first_terms: first_postings.map(|posting| posting >> INDEX_BITS).collect(),
             last_term: postings.last().map_or(0, |posting| posting >> INDEX_BITS),
+            has_areas,
         };
         let (mut writer, mut body) = (PageWriter::new(target, FileId::Temporary(0)), [0; BODY_SIZE]);
         writer.reserve_pages(1 + page_count);
@@ -87,6 +103,8 @@ struct Directory {
     pages_per_group: u32,
     first_terms: Vec<Term>,
     last_term: Term,
+    /// Otherwise every entry applies everywhere, and none has [`EVERYWHERE`]. Log formats 2 to 5 have a zero byte here.
+    has_areas: bool,
 }
 
 impl Directory {
@@ -117,7 +135,9 @@ pub fn read_candidates(
     let directory: Directory = postcard::from_bytes(&source.read_pages(file_system, 0..1)?[0])
         .map_err(|_| StoreError::from_damage(source.file, 0))?;
     let mut candidates = create_full_set(entry_count);
-    for Clause { ranges, excluded_ranges } in clauses {
+    for Clause { ranges, excluded_ranges, area } in
+        clauses.iter().filter(|clause| clause.area.is_none() || directory.has_areas)
+    {
         let is_cheaper = |excluded: &&Vec<_>| directory.count_pages(excluded) < directory.count_pages(ranges);
         let excluded_ranges = excluded_ranges.as_ref().filter(is_cheaper);
         let mut matches = FixedBitSet::with_capacity(candidates.len());
@@ -125,7 +145,7 @@ pub fn read_candidates(
         for Range { start, end } in ranges.iter().map(|range| directory.find_pages(range)) {
             if start.max(unread_number) < end {
                 for body in source.read_pages(file_system, start.max(unread_number)..end)? {
-                    insert_matches(&mut matches, body.as_chunks().0.iter().copied().map(u64::from_le_bytes), ranges);
+                    insert_matches(&mut matches, select_postings(body.as_chunks().0, ranges), area.as_ref());
                 }
                 unread_number = end;
             }
@@ -147,11 +167,24 @@ fn create_full_set(entry_count: u64) -> FixedBitSet {
     set
 }
 
-fn insert_matches(matches: &mut FixedBitSet, postings: impl Iterator<Item = u64>, ranges: &[TermRange]) {
-    let has_term = |term| {
-        ranges.get(ranges.partition_point(|range| *range.end() < term)).is_some_and(|range| *range.start() <= term)
-    };
-    for posting in postings.filter(|posting| has_term(posting >> INDEX_BITS)) {
-        matches.grow_and_insert((posting & INDEX_MASK) as usize);
-    }
+/// Returns the index of the first range that does not end below `term`.
+fn find_range_index(ranges: &[TermRange], term: Term) -> usize {
+    ranges.partition_point(|range| *range.end() < term)
+}
+
+/// Yields the postings of a page that have a term in `ranges`, and skips the others by binary search.
+fn select_postings(page: &[[u8; 8]], ranges: &[TermRange]) -> impl Iterator<Item = u64> {
+    let get_term = |posting: &[u8; 8]| u64::from_le_bytes(*posting) >> INDEX_BITS;
+    let (first_term, last_term) = (get_term(&page[0]), get_term(&page[page.len() - 1]));
+    let ranges = ranges[find_range_index(ranges, first_term)..].iter();
+    ranges.take_while(move |range| *range.start() <= last_term).flat_map(move |range| {
+        let suffix = &page[page.partition_point(|posting| get_term(posting) < *range.start())..];
+        let count = suffix.partition_point(|posting| get_term(posting) <= *range.end());
+        suffix[..count].iter().copied().map(u64::from_le_bytes)
+    })
+}
+
+fn insert_matches(matches: &mut FixedBitSet, postings: impl Iterator<Item = u64>, area: Option<&AreaQuery>) {
+    let postings = postings.filter(|posting| area.is_none_or(|area| area.may_match(posting >> INDEX_BITS)));
+    postings.for_each(|posting| matches.grow_and_insert((posting & INDEX_MASK) as usize));
 }

@@ -4,11 +4,12 @@
 
 use std::ops::RangeInclusive;
 
-use nuhaven_proto::message::Header;
+use nuhaven_proto::message::{AttributeFilter, Header};
 use nuhaven_proto::storage::DeliveryNotes;
 use nuhaven_proto::types::MessageId;
 use smallvec::SmallVec;
 
+use super::attribute_terms::{AreaQuery, compute_priority_range, compute_subject_range, push_attribute_terms};
 use crate::Filter;
 use crate::entry::StoredEntry;
 use crate::filter::{MediaType, iter_cited_ids};
@@ -26,6 +27,7 @@ pub type HeaderTerms = SmallVec<[Term; 4]>;
 /// The rare kinds are last, so that an index's highest term usually shows that it has none of them.
 #[derive(Clone, Copy)]
 enum Kind {
+    /// A member id, or above those a term of [`super::attribute_terms`].
     Sender,
     ContentType,
     /// The header's timestamp in milliseconds.
@@ -68,6 +70,7 @@ pub fn list_header_terms(header: Option<&Header>, notes: &DeliveryNotes) -> Head
         Kind::Time.to_term(header.timestamp_micros() / 1000),
     ]);
     terms.extend(iter_cited_ids(header, notes).map(|id| Kind::Citation.to_term(hash_id(id))));
+    push_attribute_terms(&mut terms, &header.attribute_values());
     terms
 }
 
@@ -90,6 +93,8 @@ pub struct Clause {
     pub ranges: Vec<TermRange>,
     /// The equivalent condition that an entry has no term in any of these, which may be cheaper to evaluate.
     pub excluded_ranges: Option<Vec<TermRange>>,
+    /// The term must match this too. An entry without an area meets the condition.
+    pub area: Option<AreaQuery>,
 }
 
 impl Clause {
@@ -112,6 +117,13 @@ impl Clause {
             let ranges = filter.cited_ids.iter().map(|id| Kind::Citation.to_range(hash_id(*id)));
             clauses.push(Self::new(ranges, &[Kind::UnknownHeader]));
         }
+        let AttributeFilter { ref subjects, min_priority, bbox, near } = filter.attributes;
+        if !subjects.is_empty() {
+            clauses.push(Self::new(subjects.iter().map(|pattern| compute_subject_range(pattern)), &any_header));
+        }
+        if !min_priority.is_routine() {
+            clauses.push(Self::new([compute_priority_range(min_priority)], &any_header));
+        }
         if !filter.senders.is_empty() {
             clauses.push(Self::new(filter.senders.iter().map(|sender| Kind::Sender.to_range(sender.0.into())), &[]));
         }
@@ -121,6 +133,9 @@ impl Clause {
                     .map(|micros| Kind::Time.to_term(micros / 1000));
             let excluded_ranges = Some(vec![min..=first - 1, last + 1..=max]);
             clauses.push(Self { excluded_ranges, ..Self::new([first..=last], &any_header) });
+        }
+        for area in near.map(AreaQuery::from_circle).into_iter().chain(bbox.map(AreaQuery::from_bbox)) {
+            clauses.push(Self { area: Some(area), ..Self::new(area.iter_ranges(), &[]) });
         }
         if !filter.content_types.is_empty() {
             let ranges = filter.content_types.iter().map(|pattern| {
@@ -143,6 +158,6 @@ impl Clause {
         // Two ranges overlap only if one contains the other.
         ranges.sort_unstable_by_key(|range| (*range.start(), std::cmp::Reverse(*range.end())));
         ranges.dedup_by(|range, previous| previous.contains(range.start()));
-        Self { ranges, excluded_ranges: None }
+        Self { ranges, excluded_ranges: None, area: None }
     }
 }

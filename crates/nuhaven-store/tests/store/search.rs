@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nuhaven_proto::message::{Content, Message};
+use nuhaven_proto::message::{AttributeFilter, AttributeValues, BoundingBox, Circle, Content, Message, Priority};
 use nuhaven_proto::storage::{DeliveryNotes, Gap, Record};
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef};
 use nuhaven_store::*;
@@ -25,7 +25,50 @@ fn deliver_with_notes(store: &mut TestStore, message: &Message, notes: DeliveryN
     message.header().reference()
 }
 
-/// Timestamps mostly ascend, and several share each millisecond.
+/// Subjects share prefixes of all sizes, also beyond the indexed 48 bytes.
+fn generate_subject(rng: &mut ChaCha8Rng) -> String {
+    let prefix = ["", "r", "road/", &"é".repeat(23)].choose(rng).unwrap().to_string();
+    (0..rng.random_range(1..4)).fold(prefix, |text, _| text + ["1", "9", "/"].choose(rng).unwrap())
+}
+
+/// Returns a longitude and a latitude at or near a city, a corner of a cell, the antimeridian or a pole.
+fn generate_point(rng: &mut ChaCha8Rng) -> [f64; 2] {
+    let [longitude, latitude] =
+        *[[151.2, -33.9], [0.0, 0.0], [180.0, -17.0], [-180.0, -17.0], [9.0, 90.0]].choose(rng).unwrap();
+    let [east_offset, north_offset] = [(); 2].map(|()| generate_degrees(rng) * [-1.0, 1.0].choose(rng).unwrap());
+    [wrap_longitude(longitude + east_offset), (latitude + north_offset).clamp(-90.0, 90.0)]
+}
+
+fn generate_degrees(rng: &mut ChaCha8Rng) -> f64 {
+    if rng.random_bool(0.2) { 0.0 } else { 10_f64.powf(rng.random_range(-4.0..2.5)) }
+}
+
+fn wrap_longitude(longitude: f64) -> f64 {
+    if longitude.abs() > 180.0 { longitude - 360_f64.copysign(longitude) } else { longitude }
+}
+
+fn generate_bbox(rng: &mut ChaCha8Rng) -> BoundingBox {
+    let [west, south] = generate_point(rng);
+    let (east, north) = (wrap_longitude(west + generate_degrees(rng)), (south + generate_degrees(rng)).min(90.0));
+    BoundingBox::new(west, south, east, north).unwrap()
+}
+
+fn generate_attribute_filter(rng: &mut ChaCha8Rng) -> AttributeFilter {
+    let generate_pattern = |rng: &mut ChaCha8Rng| {
+        let subject = generate_subject(rng);
+        let prefix = &subject[..subject.floor_char_boundary(rng.random_range(0..2 * subject.len()))];
+        prefix.to_owned() + ["", "*", "*", "*9"].choose(rng).unwrap()
+    };
+    let [longitude, latitude] = generate_point(rng);
+    AttributeFilter {
+        subjects: (0..rng.random_range(0..5_usize).saturating_sub(2)).map(|_| generate_pattern(rng)).collect(),
+        min_priority: if rng.random_bool(0.3) { *Priority::ALL.choose(rng).unwrap() } else { Priority::Routine },
+        bbox: rng.random_bool(0.4).then(|| generate_bbox(rng)),
+        near: rng.random_bool(0.4).then(|| Circle::new(latitude, longitude, 1e5 * generate_degrees(rng)).unwrap()),
+    }
+}
+
+/// The first third has no attributes. Timestamps mostly ascend, and several share each millisecond.
 fn write_random_log(store: &mut TestStore, rng: &mut ChaCha8Rng, entry_count: u64) -> Vec<MessageRef> {
     let (mut next_indexes, mut references) = ([0; 8], Vec::new());
     for position in 0..entry_count {
@@ -40,7 +83,16 @@ fn write_random_log(store: &mut TestStore, rng: &mut ChaCha8Rng, entry_count: u6
         let timestamp = if rng.random_bool(0.95) { position * 300 } else { *[0, u64::MAX].choose(rng).unwrap() };
         let link_count = rng.random_range(0..3);
         let links: Vec<_> = references.sample(rng, link_count).copied().collect();
-        let message = create_update(sender, index, timestamp, CONTENT_TYPES.choose(rng).unwrap(), &links);
+        let (content_type, subject) = (CONTENT_TYPES.choose(rng).unwrap().to_string(), generate_subject(rng));
+        let values = AttributeValues {
+            subject: rng.random_bool(0.8).then_some(&subject),
+            priority: *Priority::ALL.choose(rng).unwrap(),
+            bbox: rng.random_bool(0.9).then(|| generate_bbox(rng)),
+            ..AttributeValues::default()
+        };
+        let attributes = if position < entry_count / 3 { Default::default() } else { values.encode().unwrap() };
+        let content = Content { content_type, links, attributes, ..Content::default() };
+        let message = sign_content(create_slot(sender, index), timestamp, content);
         let notes = DeliveryNotes { unverified_links: rng.random_bool(0.2).into(), ..DeliveryNotes::default() };
         references.push(deliver_with_notes(store, &message, notes));
     }
@@ -67,9 +119,13 @@ fn generate_filter(rng: &mut ChaCha8Rng, references: &[MessageRef]) -> Filter {
 }
 
 fn check_random_searches(store: &TestStore, rng: &mut ChaCha8Rng, references: &[MessageRef]) {
-    let (all_entries, mut match_count) = (store.read_all_entries().unwrap(), 0);
-    for _ in 0..150 {
-        let (filter, count) = (generate_filter(rng, references), all_entries.len());
+    let (all_entries, mut match_counts) = (store.read_all_entries().unwrap(), [0; 2]);
+    for round in 0..450 {
+        let (mut filter, count) =
+            (if round < 200 { generate_filter(rng, references) } else { Filter::default() }, all_entries.len());
+        if round >= 150 {
+            filter.attributes = generate_attribute_filter(rng);
+        }
         let Range { start, end } = rng.random_range(0..count / 2)..rng.random_range(count / 2..count + 200).min(count);
         let mut expected: Vec<_> = all_entries[start..end].iter().filter(|entry| filter.matches(&entry.body)).collect();
         let max_bytes = *[1, 2000, 1 << 20].choose(rng).unwrap();
@@ -80,9 +136,9 @@ fn check_random_searches(store: &TestStore, rng: &mut ChaCha8Rng, references: &[
             assert!(actual.iter().eq(expected.iter().copied()), "{direction:?} in {start}..{end} with {filter:?}");
             expected.reverse();
         }
-        match_count += expected.len();
+        match_counts[usize::from(round >= 150)] += expected.len();
     }
-    assert!(match_count > 1000);
+    assert!(match_counts.iter().all(|&count| count > 1000), "{match_counts:?}");
 }
 
 #[test]
