@@ -290,9 +290,17 @@ impl<'a> Network<'a> {
             Step::SendStability { receiver_mask, reference, ends } => {
                 let MessageRef { slot, id } = self.get_reference(reference).unwrap_or_default();
                 let id = (id.0[0] % 2 == 1).then_some(id);
-                let packet = ends.map_or(Packet::StabilityQuery(vec![wire::Target { slot, id }]), |(delivered_end, recorded_end)| {
-                    Packet::StabilityReports(vec![ChainReport { chain: slot.chain(), id, delivered_end, recorded_end }])
-                });
+                let packet = ends.map_or(
+                    Packet::StabilityQuery(vec![wire::Target { slot, id }]),
+                    |(delivered_end, recorded_end)| {
+                        Packet::StabilityReports(vec![ChainReport {
+                            chain: slot.chain(),
+                            id,
+                            delivered_end,
+                            recorded_end,
+                        }])
+                    },
+                );
                 self.send_control(receiver_mask, packet);
             }
             Step::Restart { node } => {

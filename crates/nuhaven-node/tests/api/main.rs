@@ -1,6 +1,7 @@
 //! The HTTP API of whole nodes that talk over loopback sockets.
 
 mod aliases;
+mod attributes;
 mod catch_up;
 mod checkpoints;
 mod deliveries;
@@ -29,4 +30,5 @@ mod saved_keys;
 mod stalls;
 mod streams;
 mod upgrade;
+mod urgent_updates;
 mod verification;

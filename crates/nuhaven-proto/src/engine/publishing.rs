@@ -36,7 +36,7 @@ impl Engine {
             Checked::New(update) => update,
         };
         self.run_publisher(|publisher, context| publisher.check_new_update(context, &update))?;
-        if self.durability.is_backlogged() {
+        if self.durability.is_backlogged() && !update.uses_reserve {
             return Err(PublishError::Overloaded);
         }
         let quota = self.get_quota(self.member_id);

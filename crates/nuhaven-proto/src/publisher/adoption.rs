@@ -191,9 +191,7 @@ impl Publisher {
                 _ if is_overtaken => FailureCause::Overtaken,
                 Err(PublishError::KeyReused(id)) => FailureCause::KeyReused(id),
                 Err(PublishError::OutcomeUnknown { .. }) => FailureCause::UnknownOutcome,
-                _ if self.check_horizon(context.log, request.first_attempt_micros).is_err() => {
-                    FailureCause::UnknownOutcome
-                }
+                _ if self.check_horizon(context.log, &request).is_err() => FailureCause::UnknownOutcome,
                 _ => continue,
             };
             self.fail_update(context.log, number, cause);

@@ -137,8 +137,11 @@ impl Publisher {
     }
 
     /// Refuses a retry with an unknown key that this node may have forgotten.
-    pub(super) fn check_horizon(&self, log: &mut Log, first_attempt_micros: Option<u64>) -> Result<(), PublishError> {
-        let gap_micros = self.state.gap_horizon_micros.max(self.state.open_gap.map_or(0, |(_, micros)| micros));
+    pub(super) fn check_horizon(&self, log: &mut Log, request: &Request) -> Result<(), PublishError> {
+        let (state, first_attempt_micros) = (&self.state, request.first_attempt_micros);
+        let closed_micros =
+            if request.is_urgent() { state.urgent_gap_horizon_micros } else { state.gap_horizon_micros };
+        let gap_micros = closed_micros.max(state.open_gap.map_or(0, |(_, micros)| micros));
         let horizon_micros = log.storage.get_key_horizon_micros(first_attempt_micros.unwrap_or(0)).max(gap_micros);
         match first_attempt_micros {
             Some(micros) if micros < horizon_micros => Err(PublishError::OutcomeUnknown { horizon_micros }),

@@ -54,6 +54,8 @@ use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
 
 pub const MAX_OUTBOX_MESSAGES: usize = 16_384;
 const MAX_OUTBOX_BYTES: usize = 128 << 20;
+/// No backlog refuses an urgent update while the urgent ones take less than this fraction of both limits.
+const URGENT_RESERVE_DIVISOR: usize = 16;
 /// A slot that is undelivered this long after it was sent is sent again, whatever votes it has.
 const OVERDUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Twice the bound of totality. What a voting quorum has not delivered for this long is not merely slow.
@@ -372,6 +374,7 @@ impl Publisher {
         if let Some((_, gap_micros)) = self.state.open_gap.take_if(|(last, _)| origin.slot.seq > *last) {
             self.state.gap_horizon_micros =
                 self.state.gap_horizon_micros.max(header.timestamp_micros().min(gap_micros));
+            self.state.urgent_gap_horizon_micros = self.state.urgent_gap_horizon_micros.max(gap_micros);
             self.write_state(context.log);
         }
         self.flight.record_delivery(now, context.limits, header.slot().seq, self.outbox.get_unsaved_size().0 == 0);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::api::{FailureCause, Link, UpdateState};
 use crate::durability::{EntryKind, Log};
-use crate::message::{Attributes, Header, Message, OutboxId, RequestDigest};
+use crate::message::{AttributeValues, Attributes, Header, Message, OutboxId, Priority, RequestDigest};
 use crate::recorded::RecordedUpdates;
 use crate::storage::{Record, Recovered};
 use crate::types::{KeyHash, MessageRef, Seq};
@@ -32,6 +32,12 @@ pub struct Request {
     pub payload_hash: [u8; 32],
     pub timestamp_micros: u64,
     pub first_attempt_micros: Option<u64>,
+}
+
+impl Request {
+    pub fn is_urgent(&self) -> bool {
+        self.attributes.decode().priority == Priority::Urgent
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +104,11 @@ impl Update {
         self.header().map(Header::payload_size).or(self.request().map(|request| request.payload_size)).unwrap_or(0)
     }
 
+    fn attribute_values(&self) -> AttributeValues<'_> {
+        let signed = self.header().map(Header::attribute_values);
+        signed.or_else(|| Some(self.request()?.attributes.decode())).unwrap_or_default()
+    }
+
     pub fn state(&self) -> UpdateState {
         match (self.failure, &self.body) {
             (Some(cause), _) => UpdateState::Failed(cause),
@@ -115,11 +126,15 @@ pub struct Outbox {
     by_key: BTreeSet<(KeyHash, Number)>,
     by_id: BTreeMap<crate::types::MessageId, Number>,
     queued: BTreeSet<Number>,
+    queued_urgent: BTreeSet<Number>,
+    queued_by_subject: BTreeSet<(Box<str>, Number)>,
     /// The pending and saved updates.
     signed: BTreeMap<Seq, Number>,
     /// The queued and pending updates, and the size of their payloads.
     unsaved: BTreeSet<Number>,
     unsaved_bytes: usize,
+    /// The number and the size of the urgent ones among them.
+    urgent_size: (usize, usize),
 }
 
 impl Outbox {
@@ -148,6 +163,11 @@ impl Outbox {
         (self.unsaved.len(), self.unsaved_bytes)
     }
 
+    /// Like [`Self::get_unsaved_size`] for the urgent updates.
+    pub fn get_urgent_size(&self) -> (usize, usize) {
+        self.urgent_size
+    }
+
     pub fn get_oldest_unsaved(&self) -> Option<&Update> {
         Some(self.get(*self.unsaved.first()?))
     }
@@ -158,6 +178,30 @@ impl Outbox {
 
     pub fn iter_queued(&self) -> impl Iterator<Item = Number> + '_ {
         self.queued.iter().copied()
+    }
+
+    /// Returns whether no queued update must be signed before `request`, which is queued as `number` or else new.
+    ///
+    /// An urgent update follows only the urgent ones and those with its subject, apart from waiting for its links.
+    pub fn is_next_to_sign(&self, request: &Request, number: Option<Number>) -> bool {
+        let end = number.unwrap_or(self.next_number);
+        let has_earlier = |numbers: &BTreeSet<Number>| numbers.first().is_some_and(|&first| first < end);
+        let is_queued =
+            |subject: &str| self.queued_by_subject.range((subject.into(), 0)..(subject.into(), end)).next().is_some();
+        !has_earlier(&self.queued)
+            || request.is_urgent()
+                && !has_earlier(&self.queued_urgent)
+                && !request.attributes.decode().subject.is_some_and(is_queued)
+    }
+
+    /// Returns the first urgent update if it may pass older queued ones, and then the oldest queued update.
+    pub fn list_next_to_sign(&self) -> [Option<Number>; 2] {
+        let oldest = self.queued.first().copied();
+        let may_pass = |&number: &Number| {
+            Some(number) > oldest
+                && self.get(number).request().is_some_and(|request| self.is_next_to_sign(request, Some(number)))
+        };
+        [self.queued_urgent.first().copied().filter(may_pass), oldest]
     }
 
     /// The pending and saved updates whose `origin_seq` is above `start`, in order.
@@ -241,14 +285,22 @@ impl Outbox {
         self.next_number = self.next_number.max(number + 1);
         self.by_key.insert((update.outbox_id().key_hash, number));
         self.by_id.extend(update.reference().map(|reference| (reference.id, number)));
+        let AttributeValues { subject, priority, .. } = update.attribute_values();
         match (update.failure, update.reference()) {
             (Some(_), _) => {}
-            (None, None) => _ = self.queued.insert(number),
+            (None, None) => {
+                self.queued.insert(number);
+                self.queued_urgent.extend((priority == Priority::Urgent).then_some(number));
+                self.queued_by_subject.extend(subject.map(|subject| (subject.into(), number)));
+            }
             (None, Some(reference)) => _ = self.signed.insert(reference.slot.seq, number),
         }
         if matches!(update.state(), UpdateState::Queued | UpdateState::Pending) {
             self.unsaved.insert(number);
             self.unsaved_bytes += update.payload_size();
+            if priority == Priority::Urgent {
+                self.urgent_size = (self.urgent_size.0 + 1, self.urgent_size.1 + update.payload_size());
+            }
         }
         self.updates.insert(number, update);
     }
@@ -256,7 +308,11 @@ impl Outbox {
     fn unindex_update(&mut self, number: Number) -> Update {
         let update = self.updates.remove(&number).expect("a number comes from this outbox");
         self.by_key.remove(&(update.outbox_id().key_hash, number));
-        self.queued.remove(&number);
+        let AttributeValues { subject, priority, .. } = update.attribute_values();
+        if self.queued.remove(&number) {
+            self.queued_urgent.remove(&number);
+            subject.into_iter().for_each(|subject| _ = self.queued_by_subject.remove(&(subject.into(), number)));
+        }
         if let Some(reference) = update.reference() {
             self.by_id.remove(&reference.id);
             if update.failure.is_none() {
@@ -265,6 +321,9 @@ impl Outbox {
         }
         if self.unsaved.remove(&number) {
             self.unsaved_bytes -= update.payload_size();
+            if priority == Priority::Urgent {
+                self.urgent_size = (self.urgent_size.0 - 1, self.urgent_size.1 - update.payload_size());
+            }
         }
         update
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::api::*;
 use super::keys::SameUpdate;
 use super::outbox::{Body, Number, Request, Update};
-use super::{Context, MAX_OUTBOX_BYTES, MAX_OUTBOX_MESSAGES, Publisher, is_recorded};
+use super::{Context, MAX_OUTBOX_BYTES, MAX_OUTBOX_MESSAGES, Publisher, URGENT_RESERVE_DIVISOR, is_recorded};
 use crate::durability::Log;
 use crate::flow::Rate;
 use crate::message::{OutboxId, check_limits, compute_request_digest};
@@ -32,6 +32,8 @@ pub struct NewUpdate {
     request: Box<Request>,
     payload: Bytes,
     may_queue: bool,
+    /// It is urgent and fits the reserve, so no backlog refuses it.
+    pub uses_reserve: bool,
     unknown_link: Option<MessageId>,
 }
 
@@ -54,7 +56,13 @@ impl Publisher {
                 }
                 Checked::Repeated(status)
             }
-            None => Checked::New(NewUpdate { request, payload, may_queue, unknown_link }),
+            None => {
+                let (urgent_count, urgent_bytes) = self.outbox.get_urgent_size();
+                let uses_reserve = request.is_urgent()
+                    && urgent_count < MAX_OUTBOX_MESSAGES / URGENT_RESERVE_DIVISOR
+                    && urgent_bytes < MAX_OUTBOX_BYTES / URGENT_RESERVE_DIVISOR;
+                Checked::New(NewUpdate { request, payload, may_queue, uses_reserve, unknown_link })
+            }
         })
     }
 
@@ -65,7 +73,7 @@ impl Publisher {
             return Err(PublishError::Recovering);
         }
         // The fence checks the keys of the updates that are queued until then.
-        self.tip.map_or(Ok(()), |_| self.check_horizon(context.log, update.request.first_attempt_micros))?;
+        self.tip.map_or(Ok(()), |_| self.check_horizon(context.log, &update.request))?;
         // This refusal says that nothing was published, so it must follow that check.
         match update.unknown_link {
             Some(id) if self.is_history_known => return Err(PublishError::UnknownLink(id)),
@@ -73,7 +81,7 @@ impl Publisher {
             _ => {}
         }
         let (message_count, byte_count) = self.outbox.get_unsaved_size();
-        if message_count >= MAX_OUTBOX_MESSAGES || byte_count >= MAX_OUTBOX_BYTES {
+        if (message_count >= MAX_OUTBOX_MESSAGES || byte_count >= MAX_OUTBOX_BYTES) && !update.uses_reserve {
             let (max_messages, max_bytes) = (MAX_OUTBOX_MESSAGES, MAX_OUTBOX_BYTES);
             return Err(PublishError::OutboxFull { message_count, byte_count, max_messages, max_bytes });
         }
@@ -86,8 +94,8 @@ impl Publisher {
         context: &mut Context<'_>,
         update: NewUpdate,
     ) -> Result<UpdateStatus, PublishError> {
-        let NewUpdate { request, payload, .. } = update;
-        if !self.try_admit(context, payload.len()) {
+        let NewUpdate { request, payload, uses_reserve, .. } = update;
+        if !uses_reserve && !self.try_admit(context, payload.len()) {
             return Err(PublishError::Overloaded);
         }
         let key_hash = request.key_hash;
@@ -96,7 +104,7 @@ impl Publisher {
                 context.stability.request(context.now.monotonic, Subject::Update, link.slot);
             }
         }
-        let is_next = self.outbox.iter_queued().next().is_none() && self.can_sign(context);
+        let is_next = self.outbox.is_next_to_sign(&request, None) && self.can_sign(context);
         let links = is_next.then(|| self.poll_links(context, &request, None).ok()).flatten().flatten();
         let body = match links {
             Some(links) => Body::Signed(self.sign_original(context, &request, links, payload.clone())),

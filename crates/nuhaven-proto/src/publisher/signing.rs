@@ -72,31 +72,39 @@ impl Publisher {
                 .is_some_and(|open| self.outbox.iter_signed(open.last_origin_seq).next().is_none())
     }
 
-    /// Signs or fails the queued updates in order, up to the first that must wait.
+    /// Signs or fails the queued updates in order, urgent ones first, up to the first that must wait.
     pub fn sign_queue(&mut self, context: &mut Context<'_>) {
         for _ in 0..MAX_SIGNATURES_PER_PASS {
-            let Some(number) = self.outbox.iter_queued().next().filter(|_| self.can_sign(context)) else { return };
-            let update = self.outbox.get(number);
-            let (mut request, accepted_at) = (update.request().expect("it is queued").clone(), update.accepted_at);
-            let unknown_link = self.resolve_links(context.log, context.recorded, &mut request.links);
-            let links = match unknown_link {
-                // It may name an update that this node has yet to get back from its peers.
-                Some(_) if !self.is_history_known => return,
-                Some(id) => Err(FailureCause::UnknownLink(id)),
-                None => self.poll_links(context, &request, Some(accepted_at.unwrap_or_default())),
-            };
-            let payload = |links| self.outbox.read_payload(context.log, number).map(|payload| (links, payload));
-            match links.transpose().map(|links| links.map(payload)) {
-                None => return,
-                Some(Ok(Some((links, payload)))) => {
-                    let header = self.sign_original(context, &request, links, payload);
-                    self.outbox.modify(context.log, number, |update| update.body = Body::Signed(header));
-                    self.report_change(number);
-                }
-                Some(Ok(None)) => self.fail_update(context.log, number, FailureCause::Damaged),
-                Some(Err(cause)) => self.fail_update(context.log, number, cause),
+            let mut numbers = self.outbox.list_next_to_sign().into_iter().flatten();
+            if !numbers.any(|number| self.can_sign(context) && self.try_sign(context, number)) {
+                return;
             }
         }
+    }
+
+    /// Signs or fails a queued update. Returns false if it must wait for a link.
+    fn try_sign(&mut self, context: &mut Context<'_>, number: Number) -> bool {
+        let update = self.outbox.get(number);
+        let (mut request, accepted_at) = (update.request().expect("it is queued").clone(), update.accepted_at);
+        let unknown_link = self.resolve_links(context.log, context.recorded, &mut request.links);
+        let links = match unknown_link {
+            // It may name an update that this node has yet to get back from its peers.
+            Some(_) if !self.is_history_known => return false,
+            Some(id) => Err(FailureCause::UnknownLink(id)),
+            None => self.poll_links(context, &request, Some(accepted_at.unwrap_or_default())),
+        };
+        let payload = |links| self.outbox.read_payload(context.log, number).map(|payload| (links, payload));
+        match links.transpose().map(|links| links.map(payload)) {
+            None => return false,
+            Some(Ok(Some((links, payload)))) => {
+                let header = self.sign_original(context, &request, links, payload);
+                self.outbox.modify(context.log, number, |update| update.body = Body::Signed(header));
+                self.report_change(number);
+            }
+            Some(Ok(None)) => self.fail_update(context.log, number, FailureCause::Damaged),
+            Some(Err(cause)) => self.fail_update(context.log, number, cause),
+        }
+        true
     }
 
     /// A signed update cannot be skipped, so what it cites must be able to spread without its sender. An update of the

@@ -42,6 +42,8 @@ pub struct SenderState {
     pub renumbered_version: u16,
     /// The keys of updates up to this time may be inside a gap.
     pub gap_horizon_micros: u64,
+    /// The same for urgent updates. The update after a gap does not bound their time, because they may have passed it.
+    pub urgent_gap_horizon_micros: u64,
     /// The last slot and the time of a gap, until the timestamp of a later update bounds those inside it.
     pub open_gap: Option<(Seq, u64)>,
 }

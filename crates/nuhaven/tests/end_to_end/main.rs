@@ -3,6 +3,7 @@
 //! `NUHAVEN_BINARY` selects an installed binary instead of the one that cargo built.
 
 mod aliases;
+mod attributes;
 mod carriers;
 mod commands;
 mod consumers;
