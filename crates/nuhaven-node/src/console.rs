@@ -29,8 +29,10 @@ const DOCUMENTS: &[Asset] = &[
 ];
 const SCRIPTS: &[Asset] = include_scripts![
     "api",
+    "attributes",
     "checkpoint",
     "composer",
+    "compression",
     "content",
     "dom",
     "draft",

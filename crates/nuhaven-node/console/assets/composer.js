@@ -1,16 +1,23 @@
 // The publish form. A draft with a file and text becomes two messages: the file, then the text, which cites it.
+// Only the file then has the subject, because the text would replace it.
 
 /** @import { Quote } from "./quote.js" */
 /** @import { Content, OutboxEntry, Receipt } from "./types.js" */
 
 import { ApiError, describeError, estimateNodeTime, hasErrorCode, sendRequest } from "./api.js";
+import {
+  appendAttributes,
+  fillAttributeFields,
+  initializeAttributeFields,
+  parseAttributeFields,
+} from "./attributes.js";
+import { MAX_EXPANDED_SIZE, MAX_PAYLOAD_SIZE, compressIfOversized, describeOversize } from "./compression.js";
 import { decodeBytes, encodeBase64, encodeText, getFileType } from "./content.js";
 import { createButton, createElement, getElement, selectPanel, setText } from "./dom.js";
 import { draft, replaceIdempotencyKey, saveDraft } from "./draft.js";
 import { formatSize } from "./format.js";
 import { cacheQuote, renderQuote } from "./quote.js";
 
-const MAX_PAYLOAD_SIZE = 65536;
 /** Time after which the node answers that the message is pending. */
 const SAVE_TIMEOUT_MS = 3000;
 /** Includes the upload on a slow link. */
@@ -30,6 +37,7 @@ export function initializeComposer(followUpdate) {
   document.body.classList.add("can-publish");
   textInput.value = draft.text;
   textInput.oninput = () => editDraft({ text: textInput.value });
+  initializeAttributeFields(draft.attributes ?? {}, (attributes) => editDraft({ attributes }));
   fileInput.onchange = attachFile;
   getElement("choose-file", HTMLButtonElement).onclick = () =>
     draft.file ? editDraft({ file: undefined }) : fileInput.click();
@@ -60,23 +68,22 @@ function editDraft(changes) {
   Object.assign(draft, changes);
   saveDraft();
   const { text, file, quotes } = draft;
-  const [size, hasText] = [Math.max(new Blob([text]).size, file?.size ?? 0), text.trim() !== ""];
-  const isTooLarge = size > MAX_PAYLOAD_SIZE;
-  setText("choose-file", file ? `Remove ${file.name} (${formatSize(file.size)})` : "Attach a file");
-  const subject = size === file?.size ? "file" : "text";
-  if (isTooLarge)
-    setText(
-      "draft-note",
-      `The ${subject} is too large: ${size} bytes exceed the limit of ${MAX_PAYLOAD_SIZE}.`,
-      "error",
-    );
+  const [textSize, hasText] = [new Blob([text]).size, text.trim() !== ""];
+  const sizeError =
+    file && file.size > MAX_PAYLOAD_SIZE
+      ? describeOversize("file", file.size)
+      : textSize > MAX_EXPANDED_SIZE && describeOversize("text", textSize);
+  const fileSize = file && formatSize(file.size) + (file.payload_encoding ? " compressed" : "");
+  setText("choose-file", file ? `Remove ${file.name} (${fileSize})` : "Attach a file");
+  if (sizeError) setText("draft-note", sizeError, "error");
   else
     setText(
       "draft-note",
       file && hasText ? "The file is published first, then your text as a reply to it." : "",
       "muted",
     );
-  getElement("publish", HTMLButtonElement).disabled = isTooLarge || !(file || hasText);
+  getElement("publish", HTMLButtonElement).disabled =
+    Boolean(sizeError) || !(file || hasText || draft.attributes?.cancel);
   const rows = quotes.map((quote, index) => {
     const button = createButton("×", () => editDraft({ quotes: quotes.toSpliced(index, 1) }));
     button.ariaLabel = "Remove this quote";
@@ -96,8 +103,9 @@ async function attachFile() {
   getElement("publish", HTMLButtonElement).disabled = true;
   try {
     // An oversized file stays in the draft and blocks publishing, so that the text is not sent without it.
-    const payload = size > MAX_PAYLOAD_SIZE ? "" : encodeBase64(new Uint8Array(await file.arrayBuffer()));
-    editDraft({ file: { name, size, payload, content_type: getFileType(file, payload) } });
+    const payload = size > MAX_EXPANDED_SIZE ? "" : encodeBase64(new Uint8Array(await file.arrayBuffer()));
+    const content = { name, file_name: name, size, payload, content_type: getFileType(file, payload) };
+    editDraft({ file: await compressIfOversized(content) });
   } catch (error) {
     editDraft({ file: undefined });
     setText("publish-result", `Not attached. ${error}`, "error");
@@ -111,7 +119,8 @@ async function publishDraft(followUpdate) {
   const quotes = [...draft.quotes];
   /** @type {Receipt[]} */
   const receipts = [];
-  const publishPart = async (/** @type {Content} */ content) => {
+  const publishPart = async (/** @type {Content} */ part) => {
+    const content = { ...part, ...parseAttributeFields(draft.attributes ?? {}) };
     const [links, timestamp] = [quotes.map(({ id }) => id), new Date().toISOString()];
     const receipt = await publishMessage(content, links);
     const entry = { ...content, ...receipt, links, timestamp };
@@ -127,12 +136,23 @@ async function publishDraft(followUpdate) {
   fields.disabled = true;
   editDraft({});
   try {
+    const textContent = await compressIfOversized(encodeText(text));
+    if (textContent.size > MAX_PAYLOAD_SIZE) {
+      throw new ApiError({
+        status: 413,
+        code: "payload_too_large",
+        detail: describeOversize("text", textContent.size),
+      });
+    }
     if (file) {
       const quote = cacheQuote(await publishPart(file));
       quotes.push(quote);
+      delete draft.attributes?.subject;
+      delete draft.attributes?.cancel;
       editDraft({ file: undefined, quotes: [...draft.quotes, quote] });
     }
-    if (text.trim()) await publishPart(encodeText(text));
+    if (text.trim() || !file) await publishPart(textContent);
+    draft.attributes = {};
     textInput.value = draft.text = "";
     draft.quotes = draft.quotes.filter((quote) => !quotes.includes(quote));
     result = receipts.every(({ state }) => state === "saved")
@@ -144,6 +164,7 @@ async function publishDraft(followUpdate) {
     result = [prefix + describeFailure(error), "error"];
   }
   fields.disabled = false;
+  fillAttributeFields(draft.attributes ?? {});
   editDraft({});
   setText("publish-result", ...result);
   // The node may have forgotten the key, and then answers every further retry in the same way.
@@ -162,6 +183,7 @@ async function publishMessage(content, links) {
   const body = decodeBytes(content);
   const query = new URLSearchParams({ queue: "true", timeout_ms: String(SAVE_TIMEOUT_MS) });
   for (const id of links) query.append("link", id);
+  appendAttributes(query, content);
   const headers = { "Content-Type": content.content_type, "Idempotency-Key": draft.idempotencyKey };
   const wasOutcomeUnknown = draft.isOutcomeUnknown;
   if (!wasOutcomeUnknown) draft.firstAttemptTime = estimateNodeTime();

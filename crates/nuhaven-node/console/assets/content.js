@@ -74,6 +74,17 @@ export function getFileExtension(content) {
 }
 
 /**
+ * Returns the last component of the sender's file name, with an extension that is safe to open.
+ * @param {Content} content
+ * @param {string} defaultStem
+ */
+export function getFileName(content, defaultStem) {
+  const name = content.file_name?.replace(/.*[/\\]|\p{Cf}/gsu, "").replace(/^[.\s]+/, "") || defaultStem;
+  const [extension, safeExtension] = [/\.(\w+)$/.exec(name)?.[1]?.toLowerCase() ?? "", getFileExtension(content)];
+  return extension === safeExtension || MEDIA_TYPES_BY_EXTENSION.has(extension) ? name : `${name}.${safeExtension}`;
+}
+
+/**
  * Returns the content type in lower case, without parameters.
  * @param {Content} content
  */
@@ -96,7 +107,12 @@ export function decodeBytes(content) {
 
 /** @param {Uint8Array} bytes */
 export function encodeBase64(bytes) {
-  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+  // The number of a call's arguments is limited.
+  const chunkSize = 8192;
+  let binary = "";
+  for (let offset = 0; offset < bytes.length; offset += chunkSize)
+    binary += Reflect.apply(String.fromCharCode, undefined, bytes.subarray(offset, offset + chunkSize));
+  return btoa(binary);
 }
 
 /**
@@ -109,10 +125,11 @@ export function encodeText(text) {
 }
 
 /**
- * Decodes the payload in its declared charset, by default UTF-8. Returns undefined for binary data.
+ * Decodes the payload in its declared charset, by default UTF-8. Returns undefined for binary or compressed data.
  * @param {Content} content
  */
 export function decodeText(content) {
+  if (content.payload_encoding) return undefined;
   const mediaType = getMediaType(content);
   const isTextType = mediaType.startsWith("text/") || STRUCTURED_TEXT_TYPE.test(mediaType);
   try {

@@ -9,8 +9,12 @@ const LABELS = new Map([
   ["content_type", "Type"],
   ["since", "Written from"],
   ["until", "Written until"],
+  ["subject", "Subject"],
+  ["min_priority", "Lowest priority"],
+  ["bbox", "Area"],
+  ["near", "Near"],
 ]);
-const REPEATABLE_PARAMETERS = ["sender", "content_type"];
+const REPEATABLE_PARAMETERS = ["sender", "content_type", "subject"];
 const TIME_PARAMETERS = ["since", "until"];
 const MESSAGE_ID = /^[0-9a-f]{64}$/i;
 

@@ -54,7 +54,7 @@ export async function readRecords(filter, { after, before }, recordCount) {
  */
 export async function readPage(filter, range, recordCount, reportProgress) {
   const page = await readRecords(filter, range, recordCount);
-  const rows = selectRows(page.records, filter);
+  const rows = await selectRows(page.records, filter);
   let { remainder, responseLength } = page;
   while (remainder && filter.has("search") && rows.length < PAGE_RECORD_COUNT) {
     reportProgress(rows);
@@ -62,7 +62,7 @@ export async function readPage(filter, range, recordCount, reportProgress) {
     if (maxRecordCount < PAGE_RECORD_COUNT) break;
     const olderPage = await readRecords(filter, remainder, maxRecordCount).catch(ignoreCursorError);
     if (!olderPage) break;
-    rows.push(...selectRows(olderPage.records, filter));
+    rows.push(...(await selectRows(olderPage.records, filter)));
     responseLength += olderPage.responseLength;
     remainder = olderPage.remainder;
   }
@@ -86,7 +86,7 @@ export async function readUnseenPage(filter, checkpoint, lostCursor, recordCount
   const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(checkpoint) };
   const { records, ...page } = await getRecords(`v1/deliveries?${query}`, options, RESUME_TIMEOUT_MS);
   for (const record of records) record.cursor = lostCursor;
-  return { ...page, rows: selectRows(records, filter) };
+  return { ...page, rows: await selectRows(records, filter) };
 }
 
 /**
@@ -146,9 +146,12 @@ function createQuery(filter) {
  * Returns the gaps, and the deliveries that match the text search, newest first.
  * @param {(Delivery | Gap)[]} records
  * @param {URLSearchParams} filter
- * @returns {Row[]}
  */
-export function selectRows(records, filter) {
+export async function selectRows(records, filter) {
   const terms = parseTerms(filter.get("search") ?? "");
-  return records.filter((record) => !("id" in record) || containsTerms(record, terms)).reverse();
+  /** @type {Row[]} */
+  const rows = [];
+  // Only one expanded payload is in memory at a time.
+  for (const record of records) if (!("id" in record) || (await containsTerms(record, terms))) rows.push(record);
+  return rows.reverse();
 }

@@ -22,7 +22,7 @@ export async function readLatestRows(filter, lastPage) {
   const loadedRows = lastPage.rows.filter(isDelivery).reverse();
   const loadedIds = new Set([...loadedRows, ...arrivals].map(({ id }) => id));
   const requests = latest.filter(({ id }) => !loadedIds.has(id)).map(({ id }) => getMessage(id).catch(ignoreNotFound));
-  const fetchedRows = selectRows((await Promise.all(requests)).filter(isDelivery), filter).filter(isDelivery);
+  const fetchedRows = (await selectRows((await Promise.all(requests)).filter(isDelivery), filter)).filter(isDelivery);
   return selectLatest([...fetchedRows.reverse(), ...loadedRows]).reverse();
 }
 

@@ -2,6 +2,7 @@
 
 /** @import { Delivery, Gap } from "./types.js" */
 
+import { renderAttributes } from "./attributes.js";
 import { createReplyButton } from "./composer.js";
 import { getMediaType } from "./content.js";
 import { createBadge, createButton, createElement } from "./dom.js";
@@ -55,6 +56,7 @@ export function renderMessage(delivery, maxQuoteCount) {
     "article",
     {},
     heading,
+    ...renderAttributes(delivery),
     ...links.slice(0, maxQuoteCount).map(renderCitation),
     ...notes.flatMap((note) => (note ? [createElement("p", { className: "muted" }, note)] : [])),
     renderPayload(delivery),

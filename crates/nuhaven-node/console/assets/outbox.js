@@ -9,6 +9,7 @@
 /** @typedef {OutboxEntry & Tracking} Update */
 
 import { ApiError, describeError, getJson, hasErrorCode, sendRequest, sleep } from "./api.js";
+import { renderAttributes } from "./attributes.js";
 import { createReplyButton } from "./composer.js";
 import { createBadge, createButton, createElement, getElement, setText, updateChildren } from "./dom.js";
 import { enableRowNavigation } from "./focus.js";
@@ -218,6 +219,7 @@ function createRow(entry) {
     "article",
     {},
     heading,
+    ...renderAttributes(entry),
     ...links.map(renderCitation),
     renderPayload(entry),
     note,

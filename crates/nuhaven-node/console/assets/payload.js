@@ -2,7 +2,8 @@
 
 /** @import { Content } from "./types.js" */
 
-import { decodeBytes, decodeText, getFileExtension, getMediaType, isImage } from "./content.js";
+import { expandContent } from "./compression.js";
+import { decodeBytes, decodeText, getFileExtension, getFileName, getMediaType, isImage } from "./content.js";
 import { createButton, createElement, getElement } from "./dom.js";
 import { abbreviateId, formatSize } from "./format.js";
 
@@ -12,18 +13,47 @@ const MAX_PREVIEW_LINE_COUNT = 8;
 
 /** @param {Content} content */
 export function renderPayload(content) {
+  // The buttons expand the payload again, so that a row retains only its preview.
+  const loadContent = () => expandContent(content);
+  return renderExpanded(content, (expanded) => renderPreview(expanded, loadContent));
+}
+
+/**
+ * Returns the result of `render`, or for a compressed payload a placeholder that expands it on becoming visible.
+ * @param {Content} content
+ * @param {(expanded: Content) => HTMLElement} render
+ */
+export function renderExpanded(content, render) {
+  if (!content.payload_encoding) return render(content);
+  const placeholder = createElement("p", { className: "muted" }, describeFile(content));
+  const observer = new IntersectionObserver((entries) => {
+    if (!entries.some((entry) => entry.isIntersecting)) return;
+    observer.disconnect();
+    expandContent(content).then(
+      (expanded) => placeholder.replaceWith(render(expanded)),
+      (error) => placeholder.append(`. This browser cannot expand it: ${error.message}`),
+    );
+  });
+  observer.observe(placeholder);
+  return placeholder;
+}
+
+/**
+ * @param {Content} content
+ * @param {() => Promise<Content>} loadContent
+ */
+function renderPreview(content, loadContent) {
   const text = isImage(content) ? undefined : decodeText(content);
   if (text === undefined) {
     // An image is decoded only on request, because 64 KiB can expand to gigabytes of pixels.
-    const actions = isImage(content) ? [createButton("Show the image", () => showImage(content))] : [];
+    const actions = isImage(content) ? [createButton("Show the image", () => loadContent().then(showImage))] : [];
     return createElement("div", { className: "row" }, describeFile(content), ...actions);
   }
-  const renderText = (/** @type {string} */ text) => createElement("p", { className: "payload", dir: "auto" }, text);
+  const renderText = (text = "") => createElement("p", { className: "payload", dir: "auto" }, text);
   const preview = truncateText(text, PREVIEW_LENGTH);
   const container = createElement("div", {}, renderText(preview));
-  if (preview !== text) {
-    container.append(createButton("Show the full text", () => container.replaceChildren(renderText(text))));
-  }
+  const showText = async () => container.replaceChildren(renderText(decodeText(await loadContent())));
+  if (preview !== text) container.append(createButton("Show the full text", showText));
   return container;
 }
 
@@ -33,9 +63,14 @@ export function createExcerpt(content) {
   return text === undefined ? describeFile(content) : truncateText(text.trim(), EXCERPT_LENGTH);
 }
 
-/** @param {Content & { id: string }} message */
-export function downloadPayload(message) {
-  downloadFile(`${abbreviateId(message.id)}.${getFileExtension(message)}`, decodeBytes(message));
+/**
+ * A payload that cannot be expanded is saved as its sender signed it.
+ * @param {Content & { id: string }} message
+ */
+export async function downloadPayload(message) {
+  const content = await expandContent(message).catch(() => message);
+  const name = getFileName(content, abbreviateId(message.id));
+  downloadFile(content.payload_encoding ? `${name}.gz` : name, decodeBytes(content));
 }
 
 /**
@@ -50,7 +85,7 @@ export function downloadFile(name, data) {
 
 /** @param {Content} content */
 function describeFile(content) {
-  return `${describeFormat(content)}, ${formatSize(content.size)}`;
+  return `${describeFormat(content)}, ${formatSize(content.size)}${content.payload_encoding ? " compressed" : ""}`;
 }
 
 /** @param {Content} content */

@@ -2,6 +2,7 @@
 
 /** @import { Delivery } from "./types.js" */
 
+import { expandContent } from "./compression.js";
 import { decodeText, getFileExtension, getMediaType, isImage } from "./content.js";
 import { abbreviateId } from "./format.js";
 import { decodeReferences } from "./markup.js";
@@ -27,16 +28,19 @@ export function parseTerms(text) {
 }
 
 /**
- * A term matches any part of the payload's text, with or without its escapes, or a whole word of the row's labels.
+ * A term matches any part of the subject, the file name or the payload's text, with or without its escapes, or
+ * a whole word of the row's labels.
  * @param {Delivery} delivery
  * @param {string[]} terms
  */
-export function containsTerms(delivery, terms) {
+export async function containsTerms(delivery, terms) {
   if (terms.length === 0) return true;
-  const decoded = decodeText(delivery);
+  const decoded = decodeText(await expandContent(delivery).catch(() => delivery));
   const text = decoded ?? "";
   const unescaped = decodeReferences(text.replace(JSON_ESCAPES, (escapes) => JSON.parse(`"${escapes}"`)));
-  const content = normalizeText(unescaped === text ? text : `${text}\n${unescaped}`);
+  const content = normalizeText(
+    [delivery.subject, delivery.file_name, text, unescaped === text ? "" : unescaped].join("\n"),
+  );
   const labels = listLabels(delivery, decoded === undefined || isImage(delivery));
   return terms.every((term) => content.includes(term) || labels.includes(term));
 }

@@ -1,6 +1,17 @@
 // The fields of the API's JSON documents that the console reads. See nuhaven-client/src/types.rs.
 
-export interface Content {
+export interface Attributes {
+  subject?: string;
+  cancel?: boolean;
+  expires?: string;
+  priority?: string;
+  /** West, south, east and north. */
+  bbox?: number[];
+  file_name?: string;
+  payload_encoding?: string;
+}
+
+export interface Content extends Attributes {
   content_type: string;
   size: number;
   /** Base64. */

@@ -14,6 +14,7 @@ import {
   submitWithoutResponse,
   testPage,
 } from "./browser.js";
+import { createIncompressibleBytes } from "./testnet.js";
 
 /** Browsers take `.cap` for a packet capture. */
 const ALERT_FILE = { name: "alert.CAP", mimeType: "application/vnd.tcpdump.pcap", buffer: Buffer.from("<alert/>") };
@@ -39,7 +40,7 @@ testPage("keeps the draft's text, file and quote across a reload", async (page) 
   const id = await remoteNode.publishMessage("Who has the bed list?");
   await getButton(page.locator(`#message-${id}`), "Reply").click();
   await page.locator("#text").fill("Here it is.");
-  await page.locator("#file").setInputFiles({ ...ALERT_FILE, buffer: Buffer.alloc(65537) });
+  await page.locator("#file").setInputFiles({ ...ALERT_FILE, buffer: createIncompressibleBytes(65537) });
   await page.getByText("65537 bytes exceed the limit of 65536").waitFor();
   assert.ok(await page.locator("#publish").isDisabled());
   await page.locator("#file").setInputFiles({ name: "beds.csv", mimeType: "text/csv", buffer: Buffer.from("ward,12") });

@@ -5,6 +5,7 @@
 /** @import { Delivery } from "../assets/types.js" */
 
 import { execFile, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
@@ -265,4 +266,9 @@ async function arePortsFree(basePort) {
 /** @param {EventEmitter} socket */
 async function isListening(socket) {
   return Boolean(await once(socket, "listening").catch(() => false));
+}
+
+/** @param {number} outputLength */
+export function createIncompressibleBytes(outputLength) {
+  return createHash("shake128", { outputLength }).digest();
 }
