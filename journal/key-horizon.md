@@ -20,7 +20,14 @@ After a step back of over a day, a retry whose key expired over a day earlier ca
 
 One reading was too few. Fault schedule 1001173 set a clock 10 days forward and then 18 days back. The only reading was that of the excursion, which does not apply to an attempt
 10 days before it, and a retry became a second update. The log now keeps the readings before the last four steps, including steps forward of over a day. A fifth step merges the oldest reading
-into the next, unless it is over a day higher. Such a reading is dropped, so five further steps can still expose a key from before a step back of over a day.
+into the next, if they differ by at most a day. At first a more distant one was dropped, or hidden by the higher one, and five further steps could expose its keys.
+
+| Option for a distant reading | Result |
+|---|---|
+| A longer list | Not built. It only raises the number of steps. |
+| Merge it into the next anyway | Not built. The higher reading does not apply to the attempts of the lower one. |
+| Keep the maximum of such readings, for every attempt | Not built. One reading of 2099 would refuse retries for good. |
+| The same, until a day after their keys have expired | Chosen. It costs one byte per clock record. After a reading of 2099 and four further steps, a retry with an unknown key gets an explicit error for up to the age limit and a day. |
 
 ## Outages
 

@@ -23,19 +23,26 @@ pub struct WallClock {
     pub downtime_micros: i64,
     /// Both clocks just before each of the last steps of the wall clock, latest first. Each dates the keys from before it.
     steps: [Option<Reading>; MAX_STEP_COUNT],
+    /// The maximum of the readings that have left `steps` and were too distant from the next one to be merged into it.
+    overflow: Option<Reading>,
 }
 
 impl WallClock {
-    fn add_step(&mut self, reading: Reading) {
+    fn add_step(&mut self, reading: Reading, horizon: u64) {
         self.steps.rotate_right(1);
         let oldest = self.steps[0].replace(reading);
-        // The next reading must also date the keys of the oldest one, unless that was a distant excursion.
-        if let (Some(oldest), Some(next)) = (oldest, &mut self.steps[MAX_STEP_COUNT - 1]) {
-            let continued = oldest.unix_micros.saturating_add(next.clock_micros.saturating_sub(oldest.clock_micros));
-            if continued.saturating_sub(next.unix_micros) <= MAX_STEP_COVERAGE_MICROS {
-                next.unix_micros = next.unix_micros.max(continued);
-            }
+        let (Some(oldest), Some(next)) = (oldest, &mut self.steps[MAX_STEP_COUNT - 1]) else { return };
+        if oldest.advance_to(next.clock_micros).abs_diff(next.unix_micros) <= MAX_STEP_COVERAGE_MICROS {
+            *next = next.merge_earlier(oldest);
+        } else {
+            self.overflow = Some(self.get_overflow(horizon).map_or(oldest, |earlier| oldest.merge_earlier(earlier)));
         }
+    }
+
+    /// The overflow may stand for readings of any lower time, so it applies to every attempt. It expires once the keys that
+    /// it dates are [`MAX_STEP_COVERAGE_MICROS`] below `horizon`.
+    fn get_overflow(&self, horizon: u64) -> Option<Reading> {
+        self.overflow.filter(|reading| horizon.saturating_sub(reading.clock_micros) <= MAX_STEP_COVERAGE_MICROS)
     }
 }
 
@@ -46,6 +53,16 @@ struct Reading {
 }
 
 impl Reading {
+    /// Returns what the wall clock would read at the later `clock_micros` without a step.
+    fn advance_to(self, clock_micros: u64) -> u64 {
+        self.unix_micros.saturating_add(clock_micros.saturating_sub(self.clock_micros))
+    }
+
+    /// Returns a reading that dates no key earlier than either does.
+    fn merge_earlier(self, earlier: Self) -> Self {
+        Self { unix_micros: self.unix_micros.max(earlier.advance_to(self.clock_micros)), ..self }
+    }
+
     /// Counts back by the log's clock, which omits the time between processes. The result is therefore never too early.
     fn date_earlier_time(self, clock_micros: u64) -> u64 {
         self.unix_micros
@@ -62,13 +79,14 @@ impl State {
 
     /// See [`nuhaven_proto::storage::Storage::get_key_horizon_micros`].
     pub fn get_key_horizon_micros(&self, first_attempt_micros: u64) -> u64 {
-        let (horizon, WallClock { unix_micros, steps, .. }) = (self.get_log_horizon(), self.log.wall_clock);
+        let (horizon, clock @ WallClock { unix_micros, steps, .. }) = (self.get_log_horizon(), self.log.wall_clock);
         if horizon == 0 {
             return 0;
         }
         let present = Reading { clock_micros: self.log.clock_micros, unix_micros };
         let earlier = steps.iter().flatten().map(|reading| reading.date_earlier_time(horizon));
         let earlier = earlier.filter(|micros| micros.saturating_sub(first_attempt_micros) <= MAX_STEP_COVERAGE_MICROS);
+        let earlier = earlier.chain(clock.get_overflow(horizon).map(|reading| reading.date_earlier_time(horizon)));
         let expiry_micros = present.date_earlier_time(horizon).saturating_sub(self.get_downtime_since(horizon));
         expiry_micros.max(unix_micros.saturating_sub(self.max_age_micros)).max(earlier.max().unwrap_or(0))
     }
@@ -92,7 +110,7 @@ impl State {
 
     /// Sets the wall clock after the log's clock has advanced by `elapsed_micros`.
     pub fn set_wall_clock(&mut self, elapsed_micros: u64, unix_micros: u64) {
-        let (clock_micros, clock) = (self.log.clock_micros, &mut self.log.wall_clock);
+        let (horizon, clock_micros, clock) = (self.get_log_horizon(), self.log.clock_micros, &mut self.log.wall_clock);
         let expected_micros = std::mem::replace(&mut clock.unix_micros, unix_micros).saturating_add(elapsed_micros);
         let step_micros = expected_micros.saturating_sub(unix_micros);
         let is_set_back = step_micros >= MIN_STEP_MICROS;
@@ -101,7 +119,7 @@ impl State {
         }
         // After a long step forward, the reading before a step back would not cover the attempts from before both.
         if is_set_back || unix_micros.saturating_sub(expected_micros) > MAX_STEP_COVERAGE_MICROS {
-            clock.add_step(Reading { clock_micros, unix_micros: expected_micros });
+            clock.add_step(Reading { clock_micros, unix_micros: expected_micros }, horizon);
         }
     }
 

@@ -364,12 +364,15 @@ fn series_of_wall_clock_steps_keeps_earlier_attempts_below_the_horizon() {
     const START_MICROS: u64 = 1 << 50;
     const HOUR_MINUTES: i64 = 60;
     const DAY_MINUTES: i64 = 24 * HOUR_MINUTES;
-    let cases: [&[i64]; 5] = [
+    let cases: [&[i64]; 8] = [
         &[10 * DAY_MINUTES, -18 * DAY_MINUTES],
         &[10 * DAY_MINUTES, -10 * DAY_MINUTES, -HOUR_MINUTES],
         &[10 * DAY_MINUTES, 10 * DAY_MINUTES, -20 * DAY_MINUTES - HOUR_MINUTES],
         &[-HOUR_MINUTES, 10 * DAY_MINUTES, -10 * DAY_MINUTES],
         &[-HOUR_MINUTES; 9],
+        &[-10 * DAY_MINUTES, -HOUR_MINUTES, -HOUR_MINUTES, -HOUR_MINUTES, -HOUR_MINUTES, -HOUR_MINUTES],
+        &[10 * DAY_MINUTES, -18 * DAY_MINUTES, -HOUR_MINUTES, -HOUR_MINUTES, -HOUR_MINUTES, -HOUR_MINUTES],
+        &[-10 * DAY_MINUTES; 9],
     ];
     for (steps_minutes, is_restarted) in cases.into_iter().flat_map(|steps| [(steps, false), (steps, true)]) {
         let (disk, key) = (MemoryFileSystem::default(), create_key(0));
@@ -391,5 +394,21 @@ fn series_of_wall_clock_steps_keeps_earlier_attempts_below_the_horizon() {
         assert_eq!(store.writer.find_saved_key(key.key_hash), None, "precondition: the key expires after the steps");
         let horizon_micros = store.writer.get_key_horizon_micros(START_MICROS);
         assert!(horizon_micros > START_MICROS, "steps_minutes {steps_minutes:?}, is_restarted {is_restarted}");
+    }
+}
+
+#[test]
+fn distant_reading_before_many_steps_refuses_retries_until_a_day_after_its_keys_expire() {
+    const START_MICROS: u64 = 1 << 50;
+    let config = Config { max_age: Duration::from_mins(10), ..Config::new(1) };
+    let mut store = TestStore::try_open(MemoryFileSystem::default(), config).unwrap();
+    for unix_micros in [1 << 60].into_iter().chain((0..6).map(|hour| START_MICROS - hour * HOUR_MICROS)) {
+        store.now.unix_micros = unix_micros;
+        store.flusher.advance_clock(store.now);
+    }
+    for (minutes, is_refused) in [(24 * 60, true), (15, false)] {
+        store.advance_minutes(minutes).unwrap();
+        let attempt_micros = store.now.unix_micros;
+        assert_eq!(store.writer.get_key_horizon_micros(attempt_micros) > attempt_micros, is_refused);
     }
 }
