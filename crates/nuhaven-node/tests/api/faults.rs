@@ -62,6 +62,10 @@ fn node_that_returns_after_retention_reports_a_gap() {
     network.nodes[5].config.retention.max_size_mib = 100;
     let ids: Vec<_> = (0..40).map(|index| network.nodes[0].publish([index; 65_536])).collect();
     network.nodes[..5].iter().for_each(|node| node.wait_for_status(&format!("/v1/messages/{}", ids[10]), 404));
+    // The sender's push queue and outbox hold the pruned updates for up to 10 s more. A restart empties both.
+    network.nodes[0].stop();
+    network.nodes[0].start();
+    network.nodes[0].wait_for_status("/readyz", 200);
     network.start_stopped_nodes();
     let node = &network.nodes[5];
     node.wait_for_delivery(&ids[39]);
