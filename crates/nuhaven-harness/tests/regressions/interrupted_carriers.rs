@@ -10,7 +10,7 @@ use nuhaven_harness::simulator::{Action, DiskSpeed, Throttle};
 use nuhaven_proto::types::Class;
 use nuhaven_proto::wire;
 
-use crate::script::{Run, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
+use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
 
 const SENDER: usize = 0;
 const UPDATE_COUNT: u32 = 60;
@@ -39,9 +39,8 @@ fn carrier_waits_for_the_sync_of_its_original() {
     run.finish(&[]);
 }
 
-/// Members that have pruned an update do not echo its carrier, so the sender must not carry it again.
-#[test]
-fn sender_publishes_after_a_restart_that_follows_the_pruning_of_its_carrier() {
+/// Restarts [`SENDER`] once all members have pruned its carriers, and returns its next update.
+fn restart_after_pruning(drops_stability_reports: bool) -> (Run, u32) {
     let mut run = Script::new(5).with_retention(1000, &[]).start_run();
     run.publish_update(SENDER);
     run.run_for(1000);
@@ -50,15 +49,44 @@ fn sender_publishes_after_a_restart_that_follows_the_pruning_of_its_carrier() {
     run.run_for(100);
     change_roster_everywhere(&mut run);
     run.apply_operations(&[Heal], &[]);
+    if drops_stability_reports {
+        run.drop_packets(&[SENDER], |packet| {
+            packet.class == Class::Control
+                && packet.receiver.index() == SENDER
+                && matches!(wire::Packet::decode(&packet.bytes), Some(wire::Packet::StabilityReports(_)))
+        });
+    }
     run.wait_until(TOTALITY_MS, 50, |run| run.list_publications(SENDER).contains(&carried[1]));
     assert!(run.get_publication(SENDER, carried[1]).header.is_carrier(), "precondition: the update is carried");
     let id = run.list_updates(SENDER).last().unwrap().id;
     run.wait_until(TOTALITY_MS, 50, |run| (0..5).all(|node| !run.is_retained(node, id)));
+    if drops_stability_reports {
+        run.pass_all_packets();
+    }
     run.apply_operations(&[Kill, Restart], &[SENDER]);
     let next = run.publish_update(SENDER);
+    (run, next)
+}
+
+/// Members that have pruned an update do not echo its carrier, so the sender must not carry it again.
+#[test]
+fn sender_publishes_after_a_restart_that_follows_the_pruning_of_its_carrier() {
+    let (mut run, next) = restart_after_pruning(false);
     run.run_for(TOTALITY_MS);
     run.assert_saved(SENDER, &[next]);
     run.finish(&[4]);
+}
+
+/// Without the carrier, the restarted sender cannot tell which update the stable slot holds.
+#[test]
+#[should_panic(expected = "known issue M76")]
+fn known_issue_m76_sender_stalls_after_a_restart_if_its_carrier_was_pruned_before_it_was_stable() {
+    let (mut run, next) = restart_after_pruning(true);
+    run.run_for(TOTALITY_MS);
+    let is_in_time = run.list_publications(SENDER).contains(&next);
+    run.run_for(STALL_TIMEOUT_MS + TOTALITY_MS);
+    run.assert_saved(SENDER, &[next]);
+    assert!(is_in_time, "known issue M76");
 }
 
 /// A full disk ends the log at each of its syncs in turn.
