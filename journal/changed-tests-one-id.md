@@ -26,6 +26,40 @@ I read the diff of those 170, and judged deleted tests by their names and their 
 | 16 other pinned seeds remained | Meaningless, since seeds give other schedules | 16 more consecutive seeds instead |
 | The precondition of `save_at_sender_only` tries 8 seeds | As strict: no assertion selects the seed | |
 
+## Changes after eb39fb9
+
+A model-labelled check of the diffs up to 702e3a7d, by a model that wrote none of them.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `end_to_end/key_horizon.rs` retries in the original order, and reads every node's log | Stricter, except that it matched only the code `outcome_unknown` | The ready node's case matches the detail again |
+| `new_key_publishes_after_a_thief_*` awaits the send error for 60 s on both networks | **Weakened** in the simulator, where the node does not restart | Asserted at once there |
+| `single_survivor_cannot_vouch_*` installs the roster in the simulator | New, so it weakens nothing. Only the real variant shows that the roster arrives unaided | |
+| M74's expected failure became F14's | The same workload and seeds, and it also requires all 35 updates. But any panic satisfied it, not only a gap | None, since the fix of F14 makes it an ordinary test |
+| The simulator divides a segmented send | Justified: a link delivers each datagram when it has passed. It favors slow holders, so results below 650 kB/s are not comparable with earlier ones | |
+| U7's test requires a wait or 410 instead of an empty answer | Justified. Both exclude the repeat, and the first has the old setup | |
+| U70, U71, U72 and N37 are ordinary tests | As strict or stricter. N37 damages each copy, and U71's expected records add the mark. U72 does not check the failure's cause, and never did | |
+| `blobs.rs`, `model.rs`, the types of stability reports, `coalition_fills_half_*` and `unknown_ids_*` | As strict | |
+| The memory attacks fill the transport, and the limit is 395 MB | Stricter per run, but with 811 messages per sender instead of 1,550. Justified: the node now refuses more, which an assertion checks. All four are ignored, so CI runs none | |
+| `hubs_raise_the_windows_*` | The total is stricter. The minimum windows are **lower**, 6,524 for 11,857 and 1,299 for 1,565: the product gives up that window for memory | None. The effect on a hub's throughput was not measured here |
+| `lagging_headers_*` cleans up once, and `recent_large_headers_*` has a shorter filler | The same assertions. Justified: the new limit of recent versions would free the headers first, and has its own test | |
+
+Two tests failed for reasons outside the product.
+
+**`node_that_returns_after_retention_reports_a_gap` found no gap.** I suspected the changed searches. But on six real processes, eb39fb9 and 702e3a7d behaved alike in five runs each:
+
+| Outage | Pushed | Pulled | Gap |
+|---|---|---|---|
+| 1.4 to 2.0 s | 31 or 32 | 8 or 9 | No: the transport keeps pushes for 3 s |
+| 5.6 to 6.6 s | 0 | 40 | No: the sender serves its outbox until its next query for stability |
+| 12.6 to 12.8 s | 0 | 5 | Yes |
+
+So the test took "pruned from every log" for "gone", and passed only if that query came before the pulls. It now restarts the sender first, with the same assertions. A second reader has yet to check that change.
+
+**`publishes_replies_whose_links_are_pruned` had 32 liveness violations on an overloaded machine.** Its replies form 44 consecutive rounds, and the harness ends the run after 35 s, so it needs 21 updates per second.
+The violations were requests without an answer at that time, while updates still arrived. At a load average of 60 to 90, the trace took 18 s in RAM and 29 s on the shared disk.
+With disks limited to 1.5 MB/s it had 39 such violations, and with a timeout of 120 s the same disks delivered all 750 in 71 s without any. The test is unchanged.
+
 ## Reproductions that the design has changed
 
 Of 109 reproductions on real processes, 95 passed at eb39fb9. Five of the others are known issues or a stated limit (F1, F9, F13, F14 and S7). These nine cannot pass unchanged, and tests on real processes replace them.

@@ -124,6 +124,7 @@ fn new_key_publishes_after_a_thief_has_used_the_highest_term<N: Network>() {
     coalition.support_message(&forged, HONEST);
     coalition.wait_for_record(&forged, HONEST);
     coalition.withdraw_support();
+    assert!(N::RESTARTS_AT_KEY_THEFT || coalition.network.has_send_error(0));
     coalition.wait_until("node 0 cannot sign", |coalition| coalition.network.has_send_error(0));
 
     coalition.network.rotate_key(0);

@@ -12,6 +12,9 @@ pub const STEP_TIME: Duration = Duration::from_millis(10);
 
 /// The Byzantine members of the scenario send only the script's packets, and reach both sides of a partition.
 pub trait Network {
+    /// Whether [`Self::send_with_stolen_key`] restarts the node.
+    const RESTARTS_AT_KEY_THEFT: bool = false;
+
     /// Starts the first `founder_count` members.
     fn start(scenario: Scenario, founder_count: usize) -> Self;
     fn now(&self) -> Duration;

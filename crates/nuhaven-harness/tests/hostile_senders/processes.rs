@@ -119,6 +119,8 @@ impl ProcessNetwork {
 }
 
 impl Network for ProcessNetwork {
+    const RESTARTS_AT_KEY_THEFT: bool = true;
+
     fn start(scenario: Scenario, founder_count: usize) -> Self {
         let (directory, addresses) = (TempDir::new().unwrap(), reserve_addresses(scenario.node_count()));
         let nodes = addresses.iter().enumerate().map(|(node, &address)| NodeSpec::new(node, address, address));

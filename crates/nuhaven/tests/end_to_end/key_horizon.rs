@@ -90,9 +90,12 @@ fn check_retries_in_order(awaits_readiness: bool) {
     if awaits_readiness {
         wait_until_sender_is_ready(&testnet);
     }
-    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown");
+    // A recovering node queues the retry, which then fails with another detail.
+    let expected_error =
+        if awaits_readiness { "outcome_unknown: the idempotency key is unknown" } else { "outcome_unknown" };
+    publish_text(&testnet, "closed", first_attempt).expect_failure(expected_error);
     assert_eq!(save_text(&testnet, "open", first_attempt), open_id);
-    publish_text(&testnet, "closed", first_attempt).expect_failure("outcome_unknown");
+    publish_text(&testnet, "closed", first_attempt).expect_failure(expected_error);
     assert_sender_records(&testnet, &[closed_id, open_id], 1);
 }
 
