@@ -168,6 +168,11 @@ impl Simulation {
         &self.nodes[node].process.as_ref().expect("the node is running").disk.reader
     }
 
+    /// Panics if `node` has no process.
+    pub fn get_endpoint(&self, node: usize) -> &nuhaven_net::Endpoint {
+        &self.nodes[node].process.as_ref().expect("the node is running").endpoint
+    }
+
     pub fn get_file_system(&self, node: usize) -> &nuhaven_store::MemoryFileSystem {
         &self.nodes[node].file_system
     }

@@ -9,7 +9,7 @@ use nuhaven_harness::simulator::{Action, DiskSpeed, Packet, Throttle};
 use nuhaven_proto::config::WORKING_SPACE_BYTES;
 use nuhaven_proto::engine::Settings;
 use nuhaven_proto::message::{Content, Draft, Header};
-use nuhaven_proto::types::{Class, Seq, Slot};
+use nuhaven_proto::types::{Class, MemberId, SendQueues, Seq, Slot};
 use nuhaven_proto::wire;
 use nuhaven_store::{FileId, FileSystem};
 
@@ -625,7 +625,9 @@ fn holder_that_crashes_during_a_catch_up_is_awaited_for_the_next_and_for_the_def
     run.apply_operations(&[Kill], &[HOLDER]);
     run.run_for(GAP_TIMEOUT_MS - 1000);
     assert_eq!(run.list_gaps(RETURNING), []);
-    run.run_for(2 * TOTALITY_MS);
+    // A response that the crash has cut off counts as arriving for half a deadline.
+    let is_cut_off = run.simulation.get_endpoint(RETURNING).has_partial_response(MemberId(HOLDER as u16));
+    run.run_for(2 * TOTALITY_MS + if is_cut_off { GAP_TIMEOUT_MS / 2 } else { 0 });
     assert!(!run.list_gaps(RETURNING).is_empty(), "precondition: the holder crashed before the end of the catch-up");
     assert!(run.is_ready(RETURNING), "gaps {:?}", run.list_gaps(RETURNING));
 }
