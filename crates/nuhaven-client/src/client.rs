@@ -8,7 +8,9 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::stream::limit_duration;
-use crate::types::{Deletion, Delivery, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster, Status};
+use crate::types::{
+    Deletion, Delivery, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster, SenderList, Status,
+};
 use crate::{Error, Result};
 
 /// Time allowed for a complete response, beyond any time that the request asks the node to wait.
@@ -52,6 +54,10 @@ impl Client {
 
     pub async fn get_peers(&self) -> Result<PeerList> {
         self.get_json("/v1/peers").await
+    }
+
+    pub async fn get_senders(&self) -> Result<SenderList> {
+        self.get_json("/v1/senders").await
     }
 
     pub async fn get_evidence(&self) -> Result<EvidenceList> {

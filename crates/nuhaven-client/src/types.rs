@@ -494,7 +494,29 @@ pub struct Member {
     pub signing_key: String,
     pub addresses: Vec<String>,
     pub quota: Quota,
+    /// Absent if the roster states none. `GET /v1/senders` has the rate of every member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reserved_bytes_per_second: Option<u64>,
     pub revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SenderList {
+    pub budget_bytes_per_second: u64,
+    /// The active members, in descending order of `bytes_per_second`.
+    pub senders: Vec<Sender>,
+}
+
+/// The traffic of a member that has reached the node, as moving averages with a time constant of 10 s.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Sender {
+    pub member_id: u16,
+    pub name: String,
+    pub messages_per_second: f64,
+    /// Encoded bytes. A small message counts as the budget's bytes per message.
+    pub bytes_per_second: u64,
+    /// The rate that the roster states, or else the member's part of the rest of the budget.
+    pub reserved_bytes_per_second: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -14,6 +14,7 @@ mod publish;
 mod record;
 mod roster;
 mod selection;
+mod senders;
 mod signals;
 mod subscribe;
 mod testnet;
@@ -65,6 +66,8 @@ enum Command {
     Status(connection::NodeArguments),
     /// List the members that a node exchanges packets with.
     Peers(connection::NodeArguments),
+    /// List each member's recent traffic against its reserved rate, the heaviest first.
+    Senders(connection::NodeArguments),
     /// Check a node's configuration.
     #[command(subcommand)]
     Config(ConfigCommand),
@@ -101,6 +104,7 @@ fn main() -> ExitCode {
         Command::Verify(arguments) => block_on(verify::run(arguments, json)),
         Command::Status(node) => block_on(inspect::print_status(node, json)),
         Command::Peers(node) => block_on(inspect::print_peers(node, json)),
+        Command::Senders(node) => block_on(senders::print_senders(node, json)),
         Command::Roster(command) => roster::run(command, json),
         Command::Params(arguments) => params::run(arguments, json),
         Command::Completions { shell } => print_completions(shell, json),

@@ -266,7 +266,45 @@ fn repeated_import_updates_addresses_and_quotas_and_keeps_rotations_and_revocati
     expected[0]["addresses"] = json!(["new:1"]);
     expected[0]["quota"] = json!(Quota::HUB);
     expected[2]["addresses"] = json!(["new:3"]);
+    for (id, rate) in [(0, 5_483_664), (2, 16_335), (3, 5_483_664), (4, 16_335)] {
+        expected[id]["effective_reserved_bytes_per_second"] = json!(rate);
+    }
     assert_eq!(workspace.run_json("roster show list")["members"], expected);
+}
+
+#[test]
+fn reserved_rates_are_edited_imported_reviewed_and_limited_by_the_budget() {
+    let workspace = Workspace::with_signed_roster();
+    let list_rates = || {
+        let members = workspace.run_json("roster show list")["members"].take();
+        Vec::from_iter(
+            members
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(|member| member["effective_reserved_bytes_per_second"].as_u64().unwrap()),
+        )
+    };
+    let read_warnings = |command: &str| String::from_utf8(workspace.run_command(command).stderr).unwrap();
+    workspace.run_json("roster update list --name agency-3 --quota hub");
+    let warnings = read_warnings("roster update list --name agency-0 --reserved-bytes-per-second 5000000");
+    assert!(warnings.contains("\"agency-3\" gets the same 1500000 bytes/s"), "{warnings}");
+    let add = format!("roster add list --name hub --address hub:1 --public-key {}", create_public_key(9));
+    workspace.assert_refused(&format!("{add} --reserved-bytes-per-second 6000001"), "exceeds the budget of 11000000");
+    assert!(read_warnings(&format!("{add} --reserved-bytes-per-second 6000000")).contains("no budget is left"));
+    workspace.assert_refused("roster budget list --bytes-per-second 10000000", "sum to 11000000 bytes/s");
+    assert_eq!(list_rates(), [5_000_000, 0, 0, 0, 0, 6_000_000]);
+
+    let rows = [("agency-0", 0, ""), ("agency-1", 1, "3 000 000"), ("hub", 9, "0")];
+    let rows = rows.map(|(name, index, rate)| format!("{name},{},{name}:1,{rate}\n", create_public_key(index)));
+    workspace
+        .write_file("members.csv", format!("name,public_key,address,Reserved bytes per second\n{}", rows.concat()));
+    workspace.run_json("roster import list members.csv");
+    assert_eq!(list_rates(), [5_000_000, 3_000_000, 750_000, 750_000, 750_000, 750_000]);
+    let table = String::from_utf8(workspace.run_command("roster show list").stdout).unwrap();
+    assert!(table.contains("  5000000 bytes/s  ") && table.contains("750000 bytes/s (derived)"), "{table}");
+    let review = String::from_utf8(workspace.run_command("roster sign list --key a").stdout).unwrap();
+    assert!(review.contains("reserved_rate: none -> 3000000 bytes/s"), "{review}");
 }
 
 #[test]

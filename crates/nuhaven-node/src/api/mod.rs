@@ -14,6 +14,7 @@ mod problem;
 mod publish;
 mod request;
 mod roster;
+mod senders;
 mod status;
 mod stream_parameters;
 
@@ -99,6 +100,7 @@ pub fn create_router(
         .route("/v1/checkpoint", get(deliveries::get_checkpoint))
         .route("/v1/status", get(status::get_status))
         .route("/v1/peers", get(status::list_peers))
+        .route("/v1/senders", get(senders::list_senders))
         .route("/v1/evidence", get(status::list_evidence))
         .route("/v1/roster", get(roster::get_roster).put(roster::apply_roster))
         .route("/v1/roster/file", get(roster::get_roster_file))

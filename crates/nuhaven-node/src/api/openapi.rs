@@ -9,7 +9,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response, path::Operation};
 
-use super::{auth, deliveries, messages, outbox, publish, roster, status};
+use super::{auth, deliveries, messages, outbox, publish, roster, senders, status};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -28,6 +28,7 @@ use super::{auth, deliveries, messages, outbox, publish, roster, status};
         deliveries::get_checkpoint,
         status::get_status,
         status::list_peers,
+        senders::list_senders,
         status::list_evidence,
         roster::get_roster,
         roster::apply_roster,

@@ -111,6 +111,7 @@ fn describe_roster(Roster { federation, version, thresholds, budget, members, ..
             burst_messages: member.quota.burst_messages,
             burst_bytes: member.quota.burst_bytes,
         },
+        reserved_bytes_per_second: member.reserved_bytes_per_second,
         revoked: member.is_revoked,
     });
     types::Roster {

@@ -1,6 +1,6 @@
 //! Tokens, TLS, rosters, status, metrics and OpenAPI.
 
-use nuhaven_client::types::{NodeState, PeerList, Roster, Status};
+use nuhaven_client::types::{NodeState, PeerList, Roster, SenderList, Status};
 use nuhaven_node::config::TlsConfig;
 use nuhaven_node::files::read_token;
 use nuhaven_proto::roster::SignedRoster;
@@ -15,7 +15,7 @@ fn every_documented_route_exists_and_checks_its_token() {
     let node = &network.nodes[0];
     let document: serde_json::Value = node.get("/openapi.json").expect_json(200);
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 18);
+    assert_eq!(paths.len(), 19);
     for (path, operations) in paths {
         let path = path.replace("{id}", UNKNOWN_ID);
         for method in operations.as_object().unwrap().keys() {
@@ -105,6 +105,19 @@ fn applied_roster_spreads_and_revokes() {
         [""; 0]
     );
     network.nodes[3].wait_for_delivery(&node.publish("after the revocation"));
+}
+
+#[test]
+fn senders_are_listed_by_traffic_with_their_reserved_rates() {
+    let network = Network::start(3, |node| node.reserved_bytes_per_second = (node.name == "node-0002").then_some(1000));
+    network.nodes[1].publish("small");
+    network.nodes[2].publish("large".repeat(10_000));
+    let SenderList { budget_bytes_per_second, senders } = network.nodes[2].get("/v1/senders").expect_json(200);
+    let rows = Vec::from_iter(senders.iter().map(|sender| (sender.member_id, sender.reserved_bytes_per_second)));
+    assert_eq!((budget_bytes_per_second, rows), (11_000_000, vec![(2, 1000), (1, 5_499_500), (0, 5_499_500)]));
+    // One message adds a tenth of its size, which then decays.
+    assert!((senders[1].bytes_per_second + 1..5100).contains(&senders[0].bytes_per_second), "{senders:?}");
+    assert!(senders[1].bytes_per_second > 0 && senders[2].bytes_per_second == 0, "{senders:?}");
 }
 
 #[test]

@@ -49,7 +49,7 @@ use crate::broadcast::{Announcement, Broadcast};
 use crate::config::Limits;
 use crate::durability::Durability;
 use crate::fence::{Acceptor, Proposer};
-use crate::flow::{Allowances, Pacer, Timer, Usage};
+use crate::flow::{Allowances, Pacer, Timer, Traffic, Usage};
 use crate::history::Lookups;
 use crate::keys::NodeKey;
 use crate::message::Header;
@@ -157,6 +157,7 @@ pub struct Engine {
     stability: Stability,
     relay: Relay,
     usage: Usage,
+    traffic: Traffic,
     /// Counts the rerouted copies of messages that this node held already.
     reroute_usage: Usage,
     allowances: Allowances,
@@ -228,6 +229,7 @@ impl Engine {
             lookups: Lookups::default(),
             relay: Relay::new(member_id, &roster, limits),
             usage: Usage::default(),
+            traffic: Traffic::default(),
             reroute_usage: Usage::default(),
             allowances: Allowances::default(),
             payloads: Payloads::new(verifier),

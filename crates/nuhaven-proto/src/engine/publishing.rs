@@ -190,6 +190,8 @@ impl Engine {
         if admission != Admission::Known && !self.broadcast.frontier().contains(reference.slot) {
             log.append(Record::Message(message));
             self.broadcast.insert_header(log.storage.detach_header(message), roster, true);
+            let cost = self.limits.get_cost(message.header().message_size());
+            self.traffic.record_message(self.now.monotonic, self.member_id, cost);
         }
         if admission == Admission::Occupied {
             self.add_conflicting_header(self.member_id, message.header());

@@ -249,7 +249,9 @@ impl Engine {
             self.broadcast.insert_header(log.storage.detach_header(message), roster, admission == Admission::Store);
             // History was charged by the members that echoed it, at the time of its publication.
             if slot.index() >= self.broadcast.get_ends(slot).delivered {
-                self.relay.charge_budget(now, self.get_share(message.header()));
+                let share = self.get_share(message.header());
+                self.traffic.record_message(now, slot.sender, share.cost);
+                self.relay.charge_budget(now, share);
                 self.usage.charge_quota(
                     now,
                     slot.sender,

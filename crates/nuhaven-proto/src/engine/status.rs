@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use super::{Counters, Engine, Mode, NodeState, PeerStatus, Problem, Status};
+use super::{Counters, Engine, Mode, NodeState, Now, PeerStatus, Problem, Status};
+use crate::flow::TrafficRates;
 use crate::roster::RosterHistory;
 use crate::types::{MemberId, MessageId, Slot};
 
@@ -100,6 +101,11 @@ impl Engine {
         let transit_delay =
             transit_delay.max(self.liveness.compute_queue_delay(self.broadcast.samples(), honest_count.into()));
         (if transit_delay > self.limits.stall_timeout { lag.max(transit_delay) } else { lag }, count)
+    }
+
+    /// Returns the rates of the messages of `sender` that this node has stored up to `now`, apart from history.
+    pub fn get_traffic(&self, now: Now, sender: MemberId) -> TrafficRates {
+        self.traffic.get_rates(now.monotonic, sender)
     }
 
     pub fn get_counters(&self) -> Counters {

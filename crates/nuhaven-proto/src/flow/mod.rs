@@ -2,8 +2,9 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `queue` | Fair order by quota, paced at the budget |
+//! | `queue` | Fair order by reserved rate, paced at the budget |
 //! | `usage` | Each sender's credit, and the day of quota that it can borrow |
+//! | `traffic` | Each sender's recent rates, for operators |
 //! | `allowance` | The work that a peer's requests and frames may cause |
 //! | `rate` | Buckets and timers |
 //! | `share` | The fair division of a pool |
@@ -12,10 +13,12 @@ mod allowance;
 mod queue;
 mod rate;
 mod share;
+mod traffic;
 mod usage;
 
 pub use allowance::Allowances;
 pub use queue::{FairQueue, Share};
 pub use rate::{Bucket, Median, Pacer, Rate, Timer};
 pub use share::compute_fair_share;
+pub use traffic::{Traffic, TrafficRates};
 pub use usage::Usage;

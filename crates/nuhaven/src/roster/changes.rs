@@ -44,11 +44,13 @@ pub fn summarize_changes(changes: &[Change]) -> String {
         let title = match (change.field, &change.old, change.new.as_str()) {
             ("addresses", None, _) => "New members",
             ("quota", None, quota) if quota != "default" => "New members without the default quota",
+            ("reserved_rate", None, rate) if rate != "none" => "New members with a reserved rate",
             (_, None, _) => continue,
             ("state", _, "revoked") => "Revoked members",
             ("state", ..) => "Reinstated members",
             ("addresses", ..) => "Changed addresses",
             ("quota", ..) => "Changed quotas",
+            ("reserved_rate", ..) => "Changed reserved rates",
             _ => "Replaced keys",
         };
         groups.entry(title).or_default().push(change);

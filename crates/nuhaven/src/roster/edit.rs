@@ -10,6 +10,7 @@ use nuhaven_proto::types::FederationId;
 use unicode_normalization::UnicodeNormalization;
 
 use super::addresses::check_new_addresses;
+use super::reservations::print_reservation_warnings;
 use super::{file, import, show};
 use crate::files::IfExists;
 use crate::output::print_diagnostic;
@@ -35,11 +36,12 @@ pub enum Command {
         #[command(flatten)]
         quota: QuotaArguments,
     },
-    /// Add members, and update addresses and quotas, from a CSV file with the columns name, public_key and address.
+    /// Add members, and update addresses, quotas and reserved rates, from a CSV file with the columns name, public_key and address.
     Import {
         /// The roster file.
         file: PathBuf,
-        /// Optional columns: quota, messages_per_second, bytes_per_second, burst_messages, burst_bytes.
+        /// Optional columns: quota, messages_per_second, bytes_per_second, burst_messages, burst_bytes,
+        /// reserved_bytes_per_second.
         csv_file: PathBuf,
     },
     /// Revoke a member.
@@ -51,7 +53,7 @@ pub enum Command {
         #[command(flatten)]
         key: KeyArguments,
     },
-    /// Change a member's addresses or quota.
+    /// Change a member's addresses, quota or reserved rate.
     Update {
         #[command(flatten)]
         member: MemberArguments,
@@ -68,7 +70,7 @@ pub enum Command {
         /// Message rate of all members together.
         #[arg(long, value_name = "N")]
         messages_per_second: Option<u32>,
-        /// Byte rate of all members together. Use about half of the members' link speed.
+        /// Byte rate of all members together. Use at most 44% of the members' link speed.
         #[arg(long, value_name = "N")]
         bytes_per_second: Option<u64>,
     },
@@ -115,7 +117,7 @@ pub struct QuotaArguments {
     /// Long-term message rate. The member can use up to a day of it in advance.
     #[arg(long, value_name = "N")]
     pub messages_per_second: Option<u32>,
-    /// Long-term byte rate, and the member's weight when senders compete.
+    /// Long-term byte rate. A roster without reserved rates divides its budget in proportion to it.
     #[arg(long, value_name = "N")]
     pub bytes_per_second: Option<u64>,
     /// Messages that the member can have undelivered in the network at once; a small network allows more.
@@ -124,6 +126,10 @@ pub struct QuotaArguments {
     /// A field of the signed roster that nodes do not use.
     #[arg(long, value_name = "N")]
     pub burst_bytes: Option<u64>,
+    /// The part of the budget that no other member can take. With 0, the default, the member gets an equal part of the
+    /// unreserved budget.
+    #[arg(long, value_name = "N")]
+    pub reserved_bytes_per_second: Option<u64>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -147,7 +153,13 @@ impl AuthorityArguments {
 }
 
 impl QuotaArguments {
-    pub fn override_quota(&self, current: Quota) -> Quota {
+    pub fn apply_to(&self, member: &mut Member) {
+        member.quota = self.override_quota(member.quota);
+        let reserved_rate = self.reserved_bytes_per_second.or(member.reserved_bytes_per_second);
+        member.reserved_bytes_per_second = reserved_rate.filter(|&rate| rate > 0);
+    }
+
+    fn override_quota(&self, current: Quota) -> Quota {
         let base = match self.preset {
             None => current,
             Some(QuotaPreset::Default) => Quota::DEFAULT,
@@ -171,12 +183,9 @@ pub fn run(command: Command, json: bool) -> Result<()> {
             show::print_summary(&roster, json)
         }
         Command::Add { member, key, address, quota } => edit_roster(&member.file, json, |draft| {
-            draft.members.push(Member::new(
-                normalize_name(&member.name),
-                key.public_key,
-                address,
-                quota.override_quota(Quota::DEFAULT),
-            ));
+            let mut member = Member::new(normalize_name(&member.name), key.public_key, address, Quota::DEFAULT);
+            quota.apply_to(&mut member);
+            draft.members.push(member);
             Ok(())
         }),
         Command::Import { file, csv_file } => edit_roster(&file, json, |draft| {
@@ -196,7 +205,7 @@ pub fn run(command: Command, json: bool) -> Result<()> {
             Ok(())
         }),
         Command::Update { member, address, quota } => edit_member(&member, json, |member| {
-            member.quota = quota.override_quota(member.quota);
+            quota.apply_to(member);
             if !address.is_empty() {
                 member.addresses = address;
             }
@@ -257,6 +266,7 @@ fn edit_roster(path: &Path, json: bool, edit: impl FnOnce(&mut RosterDraft) -> R
         check_successor(&file::read_roster(&previous_archive)?)?;
     }
     file::write_roster(path, &edited, IfExists::Replace)?;
+    print_reservation_warnings(original.roster(), edited.roster());
     if !is_signed && original.signers().next().is_some() {
         print_diagnostic!("warning: the change invalidates the draft's signatures; its signers must sign again");
     }

@@ -23,9 +23,10 @@ enum Column {
     BytesPerSecond,
     BurstMessages,
     BurstBytes,
+    ReservedBytesPerSecond,
 }
 
-/// Adds the new members of the CSV file, and updates the addresses and quotas of the others. It never changes an
+/// Adds the new members of the CSV file, and updates the addresses, quotas and reserved rates of the others. It never changes an
 /// existing member's key or state, so a spreadsheet that predates a rotation or revocation cannot undo it.
 pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
     let text = nuhaven_node::files::read_text(path).context("expected a sheet that is saved as \"CSV UTF-8\"")?;
@@ -61,7 +62,8 @@ pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
                         "{name:?} keeps its key, which differs from its row; `roster rotate` changes it"
                     ));
                 }
-                (existing.addresses, existing.quota) = (member.addresses, quota.override_quota(existing.quota));
+                existing.addresses = member.addresses;
+                quota.apply_to(existing);
             }
         }
         Ok(())
@@ -187,8 +189,10 @@ impl Header {
             bytes_per_second: get_cell(Column::BytesPerSecond).map(parse_integer).transpose()?,
             burst_messages: get_cell(Column::BurstMessages).map(parse_integer).transpose()?,
             burst_bytes: get_cell(Column::BurstBytes).map(parse_integer).transpose()?,
+            reserved_bytes_per_second: get_cell(Column::ReservedBytesPerSecond).map(parse_integer).transpose()?,
         };
-        let member = Member::new(normalize_name(name), keys, addresses, quota.override_quota(Quota::DEFAULT));
+        let mut member = Member::new(normalize_name(name), keys, addresses, Quota::DEFAULT);
+        quota.apply_to(&mut member);
         member.validate()?;
         Ok((member, quota))
     }
@@ -205,6 +209,7 @@ fn identify_column(title: &str) -> Option<Column> {
         "bytespersecond" => Some(Column::BytesPerSecond),
         "burstmessages" => Some(Column::BurstMessages),
         "burstbytes" => Some(Column::BurstBytes),
+        "reservedbytespersecond" => Some(Column::ReservedBytesPerSecond),
         _ => None,
     }
 }

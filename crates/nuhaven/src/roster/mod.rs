@@ -5,6 +5,7 @@ mod changes;
 mod edit;
 mod file;
 mod import;
+mod reservations;
 mod show;
 mod sign;
 mod signing_log;

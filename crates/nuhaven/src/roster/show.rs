@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use nuhaven_proto::params::Thresholds;
-use nuhaven_proto::roster::{Authority, Member, Quota, Roster, RosterError, SignedRoster};
+use nuhaven_proto::roster::{Authority, Member, Quota, Reservations, Roster, RosterError, SignedRoster};
 use serde_json::{Value, json};
 
 use crate::output::{format_table, print_json, print_text};
@@ -16,7 +16,7 @@ pub fn print_summary(signed: &SignedRoster, json: bool) -> Result<()> {
 }
 
 pub fn print_roster(signed: &SignedRoster, json: bool) -> Result<()> {
-    let roster = signed.roster();
+    let (roster, reservations) = (signed.roster(), Reservations::new(signed.roster()));
     if json {
         let members = roster.members.iter().enumerate().map(|(id, member)| {
             json!({
@@ -25,6 +25,8 @@ pub fn print_roster(signed: &SignedRoster, json: bool) -> Result<()> {
                 "public_key": member.keys.to_string(),
                 "addresses": member.addresses,
                 "quota": member.quota,
+                "reserved_bytes_per_second": member.reserved_bytes_per_second,
+                "effective_reserved_bytes_per_second": reservations.get_rate(member),
                 "revoked": member.is_revoked,
             })
         });
@@ -38,12 +40,15 @@ pub fn print_roster(signed: &SignedRoster, json: bool) -> Result<()> {
         ("hash", hex::encode(signed.hash())),
         ("state", describe_state(signed).1),
     ];
+    let reserved = format!("{} bytes/s are stated for active members", reservations.stated_rate);
     let signers = signed.signers().map(|key| ("signer", key.to_string()));
-    let fields = identity.into_iter().chain(describe_settings(roster)).chain(signers);
-    let titles = ["ID", "NAME", "STATE", "ADDRESSES", "QUOTA", "PUBLIC KEY"].map(str::to_owned);
+    let fields = identity.into_iter().chain(describe_settings(roster)).chain([("reserved", reserved)]).chain(signers);
+    let titles = ["ID", "NAME", "STATE", "ADDRESSES", "QUOTA", "RESERVED", "PUBLIC KEY"].map(str::to_owned);
     let members = roster.members.iter().enumerate().map(|(id, member)| {
-        let [state, addresses, quota, public_key] = describe_member(member).map(|(_, value)| value);
-        [id.to_string(), member.name.clone(), state, addresses, quota, public_key]
+        let [state, addresses, quota, stated_rate, public_key] = describe_member(member).map(|(_, value)| value);
+        let derived_rate = || format!("{} bytes/s (derived)", reservations.get_rate(member));
+        let reserved_rate = member.reserved_bytes_per_second.map_or_else(derived_rate, |_| stated_rate);
+        [id.to_string(), member.name.clone(), state, addresses, quota, reserved_rate, public_key]
     });
     let fields = format_table(fields.map(|(label, value)| [label.to_owned(), value]));
     print_text(&format!("{fields}\n\n{}", format_table([titles].into_iter().chain(members))))
@@ -84,8 +89,8 @@ pub fn describe_settings(roster: &Roster) -> [(&'static str, String); 3] {
 }
 
 /// Returns all fields except the name.
-pub fn describe_member(member: &Member) -> [(&'static str, String); 4] {
-    let Member { name: _, keys, addresses, quota, is_revoked, .. } = member;
+pub fn describe_member(member: &Member) -> [(&'static str, String); 5] {
+    let Member { name: _, keys, addresses, quota, reserved_bytes_per_second, is_revoked } = member;
     let quota = match *quota {
         Quota::DEFAULT => "default".to_owned(),
         Quota::HUB => "hub".to_owned(),
@@ -98,6 +103,7 @@ pub fn describe_member(member: &Member) -> [(&'static str, String); 4] {
         ("state", if *is_revoked { "revoked" } else { "active" }.to_owned()),
         ("addresses", addresses.join(" ")),
         ("quota", quota),
+        ("reserved_rate", reserved_bytes_per_second.map_or("none".to_owned(), |rate| format!("{rate} bytes/s"))),
         ("public_key", keys.to_string()),
     ]
 }

@@ -25,6 +25,7 @@ fn client_commands_report_state_and_escape_hostile_payloads() {
     assert!(status["name"] == "node-0001" && status["member_count"] == 5, "{status}");
     assert!(testnet.spawn_client(1, "status").expect_success().read_stdout().contains("version 1, 5 members"));
     assert!(testnet.spawn_client(1, "peers").expect_success().read_stdout().contains("node-0000"));
+    assert!(testnet.spawn_client(1, "senders").expect_success().read_stdout().contains("RESERVED BYTES/S"));
     assert_eq!(testnet.spawn_client(1, "config check --json").expect_json()["name"], "node-0001");
 }
 
