@@ -13,6 +13,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [recorded-updates](recorded-updates.md) | Receivers compare one index per chain |
 | [one-id-review](one-id-review.md) | An independent attack on that argument and its code |
 | [gap-deadline](gap-deadline.md) | One deadline for pruned history |
+| [reserved-rates](reserved-rates.md) | Reserved rates, and the fair order that uses them |
 | [overload](overload.md) | The following mode and flow control under overload |
 | [engine-components](engine-components.md) | Components instead of controllers, and the fair order |
 | [scale-model](scale-model.md) | Holes, queries and the send window under attack on real hosts |

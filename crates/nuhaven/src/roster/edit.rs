@@ -126,8 +126,7 @@ pub struct QuotaArguments {
     /// A field of the signed roster that nodes do not use.
     #[arg(long, value_name = "N")]
     pub burst_bytes: Option<u64>,
-    /// The part of the budget that no other member can take. With 0, the default, the member gets an equal part of the
-    /// unreserved budget.
+    /// The member's part of the budget when senders compete. With 0, the default, it shares the unreserved part.
     #[arg(long, value_name = "N")]
     pub reserved_bytes_per_second: Option<u64>,
 }
