@@ -1,5 +1,7 @@
 //! A fixed federation for the fuzz targets, and their checks of a message.
 
+pub mod documents;
+
 use std::sync::LazyLock;
 
 use bytes::Bytes;

@@ -16,6 +16,14 @@ const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(MAX_PUBLISH_TIMEOUT_
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// What the node takes from a CAP alert or GeoJSON, which it then validates. An attribute that is set stays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Derivation {
+    All,
+    /// Keeps the priority even if it is routine.
+    ExceptPriority,
+}
+
 /// A publish request.
 #[derive(Clone, Debug)]
 pub struct Publication {
@@ -24,6 +32,7 @@ pub struct Publication {
     pub links: Vec<String>,
     pub content_type: Option<String>,
     pub attributes: UpdateAttributes,
+    pub derivation: Option<Derivation>,
     /// A repeated request with the same key at the same node returns the first request's message.
     pub idempotency_key: Option<String>,
     /// When the first request with `idempotency_key` was sent, RFC 3339. A node that may have forgotten the key since
@@ -43,6 +52,7 @@ impl Publication {
             links: Vec::new(),
             content_type: None,
             attributes: UpdateAttributes::default(),
+            derivation: None,
             idempotency_key: None,
             first_attempt: None,
             timeout: Duration::from_secs(10),
@@ -78,6 +88,12 @@ impl Client {
             // The HTTP library omits this header for an empty body, and a node requires it.
             .header("Content-Length", publication.payload.len())
             .body(publication.payload.clone());
+        if publication.derivation.is_some() {
+            request = request.query(&[("derive", true)]);
+        }
+        if publication.derivation == Some(Derivation::ExceptPriority) && publication.attributes.priority.is_routine() {
+            request = request.query(&[("priority", publication.attributes.priority)]);
+        }
         if publication.queue {
             request = request.query(&[("queue", true)]);
         }

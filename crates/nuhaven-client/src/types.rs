@@ -83,6 +83,9 @@ pub struct Receipt {
     /// Present until the node knows what its member has published. `state` then describes only its disk, and the update may be saved already.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub provisional: bool,
+    /// What `derive=true` could not do, such as link an alert that the node lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 /// What a node knows about an update that it has removed from its outbox.

@@ -4,9 +4,9 @@ use std::io::{self, IsTerminal};
 
 use anyhow::Result;
 use nuhaven_client::types::{Peer, Status, StreamLine};
+use nuhaven_formats::decode_text;
 
 use crate::connection::NodeArguments;
-use crate::media_type::decode_text;
 use crate::output::{escape_lines, format_table, print_json, print_text, write_bytes};
 use crate::record::print_record;
 

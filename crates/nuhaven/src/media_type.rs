@@ -1,12 +1,10 @@
-//! The media type of a file, and the text of a payload.
+//! The media type of a file.
 
-use std::{borrow::Cow, ffi::OsStr, path::Path};
+use std::{ffi::OsStr, path::Path};
 
-use encoding_rs::{Encoding, UTF_8};
-use mime_guess::mime::{CHARSET, Mime};
-use quick_xml::{NsReader, Reader, events::Event, name::ResolveResult};
+use nuhaven_formats::{CAP_MEDIA_TYPE, decode_text, find_encoding};
+use quick_xml::{NsReader, events::Event, name::ResolveResult};
 
-const CAP_MEDIA_TYPE: &str = "application/cap+xml";
 /// A version number follows each.
 const CAP_NAMESPACE_PREFIXES: [&str; 2] = ["urn:oasis:names:tc:emergency:cap:", "http://www.incident.com/cap/"];
 
@@ -51,25 +49,6 @@ pub fn guess_content_type(path: Option<&Path>, payload: &[u8]) -> &'static str {
         "asc" | "mif" | "mid" | "xyz" | "map" => generic,
         other => mime_guess::from_ext(other).first_raw().unwrap_or(generic),
     }
-}
-
-/// Decodes `payload` in its declared charset, by default UTF-8. Returns `None` if it is not such text.
-pub fn decode_text<'a>(payload: &'a [u8], content_type: &str) -> Option<Cow<'a, str>> {
-    let (text, _, is_malformed) = find_encoding(payload, content_type).decode(payload);
-    (!is_malformed && !text.contains('\0')).then_some(text)
-}
-
-/// The `charset` parameter overrides an XML declaration (RFC 7303). In `decode`, a byte order mark overrides both.
-fn find_encoding(payload: &[u8], content_type: &str) -> &'static Encoding {
-    let find_charset = |media_type: Mime| Encoding::for_label(media_type.get_param(CHARSET)?.as_str().as_bytes());
-    content_type.parse().ok().and_then(find_charset).or_else(|| find_xml_encoding(payload)).unwrap_or(UTF_8)
-}
-
-fn find_xml_encoding(payload: &[u8]) -> Option<&'static Encoding> {
-    let prefix = payload.utf8_chunks().next()?.valid();
-    let Event::Decl(declaration) = Reader::from_str(prefix).read_event().ok()? else { return None };
-    // A declaration that is readable as ASCII is not in UTF-16, whatever it says.
-    Encoding::for_label(declaration.encoding()?.ok()?.as_bytes()).filter(|encoding| encoding.is_ascii_compatible())
 }
 
 fn is_cap_alert(text: &str) -> bool {

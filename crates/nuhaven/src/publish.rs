@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 use std::{fs::File, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use nuhaven_client::types::MessageState;
-use nuhaven_client::{MAX_EXPANDED_SIZE, Publication, compress_payload, expand_payload, generate_idempotency_key};
+use nuhaven_client::types::{MessageState, Receipt};
+use nuhaven_client::{
+    Derivation, MAX_EXPANDED_SIZE, Publication, compress_payload, expand_payload, generate_idempotency_key,
+};
 use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
 
 use crate::attributes::AttributeArguments;
@@ -39,6 +41,9 @@ pub struct Arguments {
     /// Fail if the node is still recovering at the timeout, instead of leaving the update in its outbox.
     #[arg(long)]
     no_queue: bool,
+    /// Publish a CAP alert or GeoJSON as it is, without validating it or taking attributes and links from it.
+    #[arg(long)]
+    no_derive: bool,
     #[command(flatten)]
     attributes: AttributeArguments,
     #[command(flatten)]
@@ -49,6 +54,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let client = arguments.node.connect_publisher(arguments.idempotency_key.is_some())?;
     let file = arguments.file.filter(|path| path.as_os_str() != "-");
     let payload = read_payload(file.as_ref())?;
+    let derivation = if arguments.attributes.priority.is_some() { Derivation::ExceptPriority } else { Derivation::All };
     let attributes = arguments.attributes.into_attributes();
     let file_encoding = attributes.payload_encoding.filter(|_| payload.starts_with(&GZIP_MAGIC));
     let content = expand_payload(&payload, file_encoding)?;
@@ -68,6 +74,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         links: arguments.links,
         content_type: Some(content_type),
         attributes,
+        derivation: (!arguments.no_derive).then_some(derivation),
         idempotency_key: Some(key),
         first_attempt: arguments.first_attempt,
         timeout: Duration::from_millis(arguments.timeout_ms),
@@ -82,12 +89,18 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         Err(error) if error.is_transient() || error.is_outcome_unknown() => {
             anyhow::bail!("{error}; {retry_advice}")
         }
+        Err(error) if error.problem().is_some_and(|problem| problem.code == "invalid_payload") => {
+            anyhow::bail!("{error}; correct the file, or pass --no-derive to publish it as it is")
+        }
         result => result?,
     };
+    for warning in &receipt.warnings {
+        print_diagnostic!("warning: {}", escape_line(warning));
+    }
     if receipt.state == MessageState::Queued {
         let outcome = wait_for_outcome(&client, &receipt.id, publication.timeout.saturating_sub(start.elapsed())).await;
         match outcome {
-            Ok(entry) => receipt = entry.receipt,
+            Ok(entry) => receipt = Receipt { warnings: receipt.warnings, ..entry.receipt },
             Err(error) if error.problem().is_some_and(|problem| problem.status == 404) => {
                 anyhow::bail!("the queued update is deleted or lost; {retry_advice}")
             }

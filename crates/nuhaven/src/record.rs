@@ -4,8 +4,8 @@ use anyhow::{Context, Result};
 use jiff::{SignedDuration, Timestamp};
 use nuhaven_client::expand_payload;
 use nuhaven_client::types::{Alias, Delivery, Gap, StreamLine, UpdateAttributes};
+use nuhaven_formats::decode_text;
 
-use crate::media_type::decode_text;
 use crate::output::{buffer_bytes, escape_line, escape_lines, format_json};
 
 /// Every payload line starts with this, so that a payload cannot imitate a record's heading or fields.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use nuhaven_client::types::{BoundingBox, PayloadEncoding, Priority, UpdateAttributes};
 use nuhaven_client::{PayloadError, expand_payload};
+use nuhaven_formats::DerivedAttributes;
 use nuhaven_proto::message::Attributes;
 
 use super::request::{Query, create_parameter_error};
@@ -44,6 +45,23 @@ impl AttributeParameters {
         })
     }
 
+    pub fn subject(&self) -> Option<&str> {
+        self.subject.as_deref()
+    }
+
+    pub fn payload_encoding(&self) -> Option<PayloadEncoding> {
+        self.payload_encoding
+    }
+
+    /// Sets each attribute that the request does not state.
+    pub fn add_defaults(&mut self, DerivedAttributes { subject, cancel, expires, priority, bbox }: DerivedAttributes) {
+        self.subject = self.subject.take().or(subject);
+        self.cancel.get_or_insert(cancel);
+        self.expires = self.expires.take().or(expires.map(|time| time.to_string()));
+        self.priority.get_or_insert(priority);
+        self.bbox = self.bbox.or(bbox);
+    }
+
     pub fn encode(self) -> ApiResult<Attributes> {
         let Self { subject, cancel, expires, priority, bbox, file_name, payload_encoding } = self;
         let (cancel, priority) = (cancel.unwrap_or_default(), priority.unwrap_or_default());
@@ -54,8 +72,10 @@ impl AttributeParameters {
 }
 
 /// Refuses a payload that readers could not expand.
-pub async fn check_payload_encoding(attributes: &Attributes, payload: &Bytes) -> ApiResult<()> {
-    let encoding @ Some(_) = attributes.decode().payload_encoding else { return Ok(()) };
+pub async fn check_payload_encoding(encoding: Option<PayloadEncoding>, payload: &Bytes) -> ApiResult<()> {
+    if encoding.is_none() {
+        return Ok(());
+    }
     let payload = payload.clone();
     run_blocking(move || expand_payload(&payload, encoding).map(drop)).await.map_err(|error| match error {
         PayloadError::Malformed(_) => ApiError::new(400, "invalid_body", error),

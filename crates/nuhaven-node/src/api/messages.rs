@@ -93,7 +93,7 @@ fn format_content_disposition(file_name: Option<&str>) -> String {
     format!("attachment; filename=\"{ascii_name}\"{suffix}")
 }
 
-async fn respond_with_delivery(
+pub async fn respond_with_delivery(
     api: &Api,
     id: MessageId,
     with_payload: bool,

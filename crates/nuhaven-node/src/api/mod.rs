@@ -4,6 +4,8 @@ mod attribute_parameters;
 mod auth;
 mod body;
 mod deliveries;
+mod derivation;
+mod documents;
 mod headers;
 mod lookup;
 mod messages;
@@ -29,6 +31,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
+use documents::Parser;
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::Reader;
 use pool::MemoryPool;
@@ -55,6 +58,9 @@ pub struct Api {
     pub memory: MemoryPool,
     /// Separate from `memory`, so that no reader can delay a revocation.
     roster_memory: MemoryPool,
+    reader_parser: Parser,
+    /// Separate from `reader_parser`, so that no reader can delay an alert.
+    publisher_parser: Parser,
     tokens: Arc<Tokens>,
     pub server: Arc<ServerControl>,
     pub disk: Arc<DiskMonitor>,
@@ -87,11 +93,14 @@ pub fn create_router(
         disk,
         memory: MemoryPool::new(),
         roster_memory: MemoryPool::new(),
+        reader_parser: Parser::new(),
+        publisher_parser: Parser::new(),
     });
     Router::new()
         .route("/v1/messages", post(publish::publish_message))
         .route("/v1/messages/{id}", get(messages::get_message))
         .route("/v1/messages/{id}/payload", get(messages::get_payload))
+        .route("/v1/messages/{id}/features", get(documents::get_features))
         .route("/v1/messages/{id}/replies", get(deliveries::list_replies))
         .route("/v1/outbox", get(outbox::list_outbox))
         .route("/v1/outbox/{id}", get(outbox::get_outbox_entry).delete(outbox::delete_outbox_entry))

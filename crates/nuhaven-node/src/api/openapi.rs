@@ -9,7 +9,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response, path::Operation};
 
-use super::{auth, deliveries, messages, outbox, publish, roster, senders, status};
+use super::{auth, deliveries, documents, messages, outbox, publish, roster, senders, status};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -18,6 +18,7 @@ use super::{auth, deliveries, messages, outbox, publish, roster, senders, status
         publish::publish_message,
         messages::get_message,
         messages::get_payload,
+        documents::get_features,
         deliveries::list_replies,
         outbox::list_outbox,
         outbox::get_outbox_entry,

@@ -114,6 +114,7 @@ pub fn create_receipt(api: &Api, status: UpdateStatus) -> Receipt {
         state: if error.is_some() { MessageState::Failed } else { state },
         error,
         provisional: is_provisional,
+        warnings: Vec::new(),
     }
 }
 

@@ -15,6 +15,8 @@ use nuhaven_proto::types::{KeyHash, MessageId};
 
 use super::attribute_parameters::{AttributeParameters, check_payload_encoding};
 use super::body::BodyLimit;
+use super::derivation::derive_from_payload;
+use super::documents::Source;
 use super::outbox::create_receipt;
 use super::request::{Query, create_parameter_error, parse_id};
 use super::stream_parameters::parse_time;
@@ -32,6 +34,7 @@ const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYL
         ("timeout_ms" = Option<u64>, Query, description = "How long to wait for cited messages and for `saved`; default 10000"),
         ("queue" = Option<bool>, Query, description = "Let a recovering node store the update and sign it later; default false"),
         ("first_attempt" = Option<String>, Query, description = "For a retry, the RFC 3339 time of the first request with its Idempotency-Key"),
+        ("derive" = Option<bool>, Query, description = "Validate a CAP alert or GeoJSON, and take links and unstated attributes from it; default false"),
         AttributeParameters,
         ("Content-Encoding" = Option<String>, Header, description = "`gzip` or `deflate`; the decompressed body is the payload"),
         ("Idempotency-Key" = Option<String>, Header, description = "A retry with this key and token returns the same message"),
@@ -43,7 +46,7 @@ const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYL
         (status = 403, description = "The member is revoked, has equivocated or is fenced"),
         (status = 413, description = "The payload is too large"),
         (status = 415, description = "The encoding is not supported"),
-        (status = 422, description = "Unknown link, too many links, or a key reused with other content"),
+        (status = 422, description = "Unknown link, too many links, an invalid document, or a key reused with other content"),
         (status = 429, description = "The quota is exhausted, the outbox is full, or the node is overloaded"),
         (status = 500, description = "The update may have been published, by this request or an earlier attempt"),
         (status = 503, description = "Recovering, or storage has failed"),
@@ -60,29 +63,39 @@ pub async fn publish_message(
     let timeout_ms = query.take_one("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
     let may_queue = query.take_one("queue")?.unwrap_or(false);
     let first_attempt: Option<String> = query.take_one("first_attempt")?;
-    let attributes = AttributeParameters::take_from(&mut query)?.encode()?;
+    let should_derive = query.take_one("derive")?.unwrap_or(false);
+    let mut parameters = AttributeParameters::take_from(&mut query)?;
     query.reject_unknown()?;
     if timeout_ms > MAX_PUBLISH_TIMEOUT_MS {
         return Err(create_parameter_error(format!(
             "timeout_ms {timeout_ms} exceeds the limit {MAX_PUBLISH_TIMEOUT_MS}"
         )));
     }
-    let link_ids = links.iter().map(|text| parse_id("link", text)).collect::<ApiResult<Vec<_>>>()?;
+    let mut link_ids = links.iter().map(|text| parse_id("link", text)).collect::<ApiResult<Vec<_>>>()?;
     let first_attempt_micros = first_attempt.map(|text| parse_time("first_attempt", &text)).transpose()?;
     let content_type = headers.get(header::CONTENT_TYPE).map(|value| value.as_bytes());
+    let content_type = String::from_utf8_lossy(content_type.unwrap_or_default()).into_owned();
     let key = get_idempotency_key(&headers)?;
     if first_attempt_micros.is_some() && key.is_none() {
         return Err(create_parameter_error("first_attempt needs the Idempotency-Key of that attempt"));
     }
     let payload = PAYLOAD_LIMIT.read_body(&headers, body).await?;
-    check_payload_encoding(&attributes, &payload).await?;
+    check_payload_encoding(parameters.payload_encoding(), &payload).await?;
     let (start, timeout) = (Instant::now(), Duration::from_millis(timeout_ms));
     let _protection = caller.connection.protect();
+    let key_hash = key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key));
+    let mut warnings = Vec::new();
+    if should_derive {
+        let encoding = parameters.payload_encoding();
+        let source = Source { payload: payload.clone(), content_type: content_type.clone(), encoding };
+        warnings = derive_from_payload(&api, source, key_hash, &mut parameters, &mut link_ids).await?;
+    }
+    let attributes = parameters.encode()?;
     let request = PublishRequest {
-        key_hash: key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key)),
+        key_hash,
         bare_key_hash: key.map(KeyHash::from_key),
         links: resolve_links(&api, link_ids).await?,
-        content_type: String::from_utf8_lossy(content_type.unwrap_or_default()).into_owned(),
+        content_type,
         attributes,
         payload,
         first_attempt_micros,
@@ -90,7 +103,7 @@ pub async fn publish_message(
     };
     let status = submit_request(&api, request, timeout).await?;
     api.metrics.record_publish(start.elapsed());
-    Ok(respond_with_receipt(create_receipt(&api, status)))
+    Ok(respond_with_receipt(Receipt { warnings, ..create_receipt(&api, status) }))
 }
 
 /// Looks up the delivered messages among `ids`, which keeps most reads of the log off the engine thread.

@@ -5,6 +5,7 @@ mod attributes;
 mod catch_up;
 mod checkpoints;
 mod deliveries;
+mod documents;
 mod failed_entries;
 mod faults;
 mod filters;

@@ -318,6 +318,11 @@ impl Engine {
         self.timers.batch.ready_at
     }
 
+    /// Returns the number of the batch after which readers of the log find every message that is delivered so far.
+    pub fn request_sync(&mut self) -> u64 {
+        self.durability.log().request_sync()
+    }
+
     fn set_time(&mut self, now: Now) {
         let is_resumed = now.monotonic > self.now.monotonic + PAUSE_THRESHOLD.max(2 * self.limits.vote_interval);
         self.now = Now { monotonic: now.monotonic.max(self.now.monotonic), ..now };

@@ -150,7 +150,7 @@ fn publish_signs_the_types_of_field_formats_and_get_decodes_the_charset() {
         ("depth.asc", "text/plain"),
         ("contacts.vcf", "text/vcard"),
     ] {
-        let text = publish_file(name, b"x", "");
+        let text = publish_file(name, b"x", "--no-derive");
         assert!(text.ends_with(&format!("  {expected}\n  | x\n")), "{text}");
     }
     let text = publish_file("note", b"Z\xfcrich", "--content-type text/plain;Charset=\"ISO-8859-1\"");

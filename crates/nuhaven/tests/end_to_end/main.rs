@@ -9,6 +9,7 @@ mod commands;
 mod consumers;
 mod credentials;
 mod diagnostics;
+mod documents;
 mod examples;
 mod failover;
 mod gaps;

@@ -1,0 +1,85 @@
+//! Parses CAP alerts and GeoJSON for publishers and readers, with bounded memory.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use nuhaven_client::expand_payload;
+use nuhaven_client::types::Receipt;
+use nuhaven_formats::{Document, GEOJSON_MEDIA_TYPE};
+use nuhaven_proto::message::PayloadEncoding;
+use nuhaven_store::Delivery;
+use tokio::sync::Semaphore;
+
+use super::messages::respond_with_delivery;
+use super::request::{NoQuery, PathId};
+use super::{Api, ApiError, ApiResult, run_blocking};
+
+/// A payload as it is signed.
+#[derive(Clone)]
+pub struct Source {
+    pub payload: Bytes,
+    pub content_type: String,
+    pub encoding: Option<PayloadEncoding>,
+}
+
+impl From<&Delivery> for Source {
+    fn from(Delivery { header, payload, .. }: &Delivery) -> Self {
+        let (content_type, encoding) = (header.content_type().to_owned(), header.attribute_values().payload_encoding);
+        Self { payload: payload.clone().unwrap_or_default(), content_type, encoding }
+    }
+}
+
+/// Parses one document at a time, in the order of the requests. 1 MiB of hostile JSON takes about 50 MB while it lasts.
+pub struct Parser(Arc<Semaphore>);
+
+impl Parser {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(1)))
+    }
+
+    /// `convert` gets the time that the parse took, and the document or the error. It should return something smaller.
+    pub async fn parse_source<T: Send + 'static>(
+        &self,
+        source: Source,
+        convert: impl FnOnce(Duration, Result<Option<Document>, String>) -> T + Send + 'static,
+    ) -> T {
+        let permit = self.0.clone().acquire_owned().await.expect("the semaphore is never closed");
+        run_blocking(move || {
+            // The task keeps the permit if the client disconnects.
+            let _permit = permit;
+            let start = Instant::now();
+            let content = expand_payload(&source.payload, source.encoding).map_err(|error| error.to_string());
+            let document = content
+                .and_then(|content| Document::parse(&content, &source.content_type).map_err(|error| error.to_string()));
+            convert(start.elapsed(), document)
+        })
+        .await
+    }
+}
+
+/// Get a CAP alert or a map as GeoJSON features
+#[utoipa::path(get, path = "/v1/messages/{id}/features",
+    params(("id" = String, Path)),
+    responses(
+        (status = 200, content_type = "application/geo+json", description = "A FeatureCollection; an alert has one feature for each `<info>`"),
+        (status = 202, body = Receipt, description = "This node's own unsaved update"),
+        (status = 404, description = "Unknown or pruned"),
+        (status = 422, description = "The payload is neither a valid CAP alert nor valid GeoJSON"),
+        (status = 503, description = "Not held while recovering, or damaged and being repaired"),
+    ),
+)]
+pub async fn get_features(State(api): State<Arc<Api>>, PathId(id): PathId, _: NoQuery) -> ApiResult<Response> {
+    respond_with_delivery(&api, id, true, async |_, delivery| {
+        let json = api.reader_parser.parse_source(Source::from(&delivery), |_, document| {
+            let document = document?.ok_or("the payload is not CAP 1.2, CAP 1.1 or GeoJSON")?;
+            Ok::<_, String>(document.into_features().to_string())
+        });
+        let json = json.await.map_err(|cause| ApiError::new(422, "invalid_payload", cause))?;
+        Ok(([(header::CONTENT_TYPE, GEOJSON_MEDIA_TYPE)], json).into_response())
+    })
+    .await
+}

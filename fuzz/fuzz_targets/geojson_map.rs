@@ -1,0 +1,9 @@
+//! GeoJSON.
+#![no_main]
+
+use nuhaven_formats::GEOJSON_MEDIA_TYPE;
+use nuhaven_fuzz::documents::check_documents;
+
+const SAMPLE: &[u8] = include_bytes!("../../crates/nuhaven-formats/tests/samples/fire.geojson");
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| check_documents(data, SAMPLE, GEOJSON_MEDIA_TYPE));

@@ -1,0 +1,51 @@
+# CAP alerts and GeoJSON
+
+## Problem
+
+In a trial with real alerts, an invalid alert and the text `notjson` were published without a word. The console showed XML and coordinates, and a cancellation
+could be delivered before its alert. Subjects, priorities and areas exist now, but an agency's files already state them, and nobody types a bounding box in an emergency.
+
+## Where the parser runs
+
+| Option | Result |
+|---|---|
+| In the command, and again in JavaScript | Two parsers that must agree on a subject, or a console cancellation misses a command's alert. A publish-only token cannot search for references. |
+| The crate as WebAssembly | One parser, but a second toolchain in the build and a weaker content security policy. |
+| A request that returns the attributes, then the publish | Two uploads, and a second request that needs its own retries. |
+| **`derive=true` on the publish request** | One parser and one request, which `curl` can use too. Without the parameter, existing programs see no change. |
+
+Only the last was built. The console gets its display from the node too, as GeoJSON for both formats, so it never parses a sender's XML.
+
+`roxmltree` reads CAP: it resolves namespaces, refuses a DTD, does not recurse, and knows each element's line. `oasiscap` has typed alerts, but was not tried, since
+the rules here had to be more lenient than the schema (order, `Z`, empty polygons) and errors had to name lines. `geojson` checks the structure, but not ranges or rings.
+
+## The subject of a revision
+
+The first idea was the oldest reference, which needs no lookup. It fails for senders that reference only the previous revision: the third alert would get the subject
+of the second, which never had it, and the first would stay current after its cancellation. So the node finds the referenced alert and takes its subject.
+
+- Only the member's own alerts count. Otherwise a member could publish a copy of an alert with the subject `road/9`, and the victim's cancellation would end its own road closure.
+- The result depends on the log, and a retry must repeat the first request. The node therefore reads the links of the update that has the key, and cites only those.
+- Recognizing the first attempt during the search was wrong: the search ends early if the missing alert has arrived since.
+- An update that is delivered but not yet synced is in neither the outbox list nor the readable log. The search waits for one sync between the two.
+
+## Hostile documents
+
+Each is about 1 MiB, and fits in a gzip payload. The times are CPU time of a debug build, for one request of its features.
+
+| Document | First version | With the limits |
+|---|---|---|
+| 90,000 elements whose prefix is the last of 4,000 | 1,200 ms | NS_RESULT |
+| 208,000 nested JSON objects | 120 ms, about 200 MB | refused |
+| OBJ_ROW
+| 400,000 XML nodes | 130 ms, 32 MB | the same |
+| A polygon of 250,000 positions | 60 ms | the same |
+
+The search for references first had a budget of 32 MiB. The first row shows why that was wrong: 32 such records from another member would have delayed an urgent
+update by 38 s. The budget is now parse time.
+
+## Real files
+
+REAL_RESULT
+
+An alert whose area has only geocodes gets no `bbox`, even if another of its areas has a polygon. A box that is too small hides a warning, and a missing one only costs a reader some attention.
