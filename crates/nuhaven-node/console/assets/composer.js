@@ -158,6 +158,8 @@ async function publishDraft(followUpdate) {
     result = receipts.every(({ state }) => state === "saved")
       ? ["Saved. Every member will receive it.", "success"]
       : ["Added to the outbox below, which shows its progress.", "warning"];
+    const warnings = receipts.flatMap(({ warnings }) => warnings ?? []);
+    if (warnings.length > 0) result = [`${result[0]} Note: ${warnings.join("; ")}.`, "warning"];
   } catch (error) {
     const prefix = receipts.length > 0 ? "The file is in the outbox, but your text is still here. " : "";
     isRetryUnresolved = isRetry && receipts.length === 0 && hasErrorCode(error, "outcome_unknown");
@@ -181,7 +183,7 @@ async function publishDraft(followUpdate) {
  */
 async function publishMessage(content, links) {
   const body = decodeBytes(content);
-  const query = new URLSearchParams({ queue: "true", timeout_ms: String(SAVE_TIMEOUT_MS) });
+  const query = new URLSearchParams({ queue: "true", derive: "true", timeout_ms: String(SAVE_TIMEOUT_MS) });
   for (const id of links) query.append("link", id);
   appendAttributes(query, content);
   const headers = { "Content-Type": content.content_type, "Idempotency-Key": draft.idempotencyKey };

@@ -83,7 +83,11 @@ function renderAlertInfo({ properties }) {
   const labels = [status !== "Actual" && `${status}: not an actual alert`, msgType !== "Alert" && `CAP ${msgType}`];
   const ratings = Object.entries({ Severity: severity, urgency, certainty }).filter(([, value]) => value);
   return [
-    createElement("div", { className: "row" }, ...labels.flatMap((label) => (label ? createBadge(label, "warning") : []))),
+    createElement(
+      "div",
+      { className: "row" },
+      ...labels.flatMap((label) => (label ? createBadge(label, "warning") : [])),
+    ),
     ...renderText(headline ?? event ?? note ?? identifier, "headline"),
     ...renderText(ratings.map((rating) => rating.join(": ")).join(", "), "muted"),
     ...[details.instruction, details.description].flatMap((text) => renderText(text)),

@@ -41,7 +41,12 @@ export function renderMap(geometries, bbox) {
     createSvgElement("path", { class: "scale", d: `M6,${HEIGHT - 4}h${scaleKilometers / kilometersPerUnit}` }),
     createSvgElement("text", { x: 6, y: HEIGHT - 8 }, scaleLabel),
   );
-  return createElement("figure", { className: "map" }, svg, createElement("figcaption", { className: "muted" }, caption));
+  return createElement(
+    "figure",
+    { className: "map" },
+    svg,
+    createElement("figcaption", { className: "muted" }, caption),
+  );
 }
 
 /**

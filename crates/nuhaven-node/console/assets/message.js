@@ -5,9 +5,10 @@
 import { renderAttributes } from "./attributes.js";
 import { createReplyButton } from "./composer.js";
 import { getMediaType } from "./content.js";
+import { renderContent } from "./document.js";
 import { createBadge, createButton, createElement } from "./dom.js";
 import { abbreviateId, formatCount, formatDuration, formatTime } from "./format.js";
-import { downloadPayload, renderPayload } from "./payload.js";
+import { downloadPayload } from "./payload.js";
 import { cacheQuote, renderCitation } from "./quote.js";
 
 /** The network delivers to a reachable node within this time. */
@@ -59,7 +60,7 @@ export function renderMessage(delivery, maxQuoteCount) {
     ...renderAttributes(delivery),
     ...links.slice(0, maxQuoteCount).map(renderCitation),
     ...notes.flatMap((note) => (note ? [createElement("p", { className: "muted" }, note)] : [])),
-    renderPayload(delivery),
+    renderContent(delivery),
     footer,
   );
 }

@@ -59,6 +59,9 @@ function renderPreview(content, loadContent) {
 
 /** @param {Content} content */
 export function createExcerpt(content) {
+  if (content.subject && /^(cap|geojson)$/.test(getFileExtension(content))) {
+    return `${describeFormat(content)} about ${content.subject}`;
+  }
   const text = isImage(content) ? undefined : decodeText(content);
   return text === undefined ? describeFile(content) : truncateText(text.trim(), EXCERPT_LENGTH);
 }

@@ -18,6 +18,26 @@ export interface Content extends Attributes {
   payload: string;
 }
 
+/** The longitude, the latitude, and possibly more. */
+export type Position = [number, number];
+
+export type Geometry =
+  | { type: "Point"; coordinates: Position }
+  | { type: "MultiPoint" | "LineString"; coordinates: Position[] }
+  | { type: "MultiLineString" | "Polygon"; coordinates: Position[][] }
+  | { type: "MultiPolygon"; coordinates: Position[][][] }
+  | { type: "GeometryCollection"; geometries: Geometry[] };
+
+export interface Feature {
+  geometry: Geometry | null;
+  properties: Record<string, unknown> | null;
+}
+
+export interface FeatureCollection {
+  bbox?: number[];
+  features: Feature[];
+}
+
 export interface LastSeen {
   sender_id: number;
   seq: string;
@@ -74,6 +94,7 @@ export interface Receipt {
   error?: Problem;
   /** The node is recovering, and cannot know whether it sent this update before. */
   provisional?: boolean;
+  warnings?: string[];
 }
 
 export interface OutboxEntry extends Receipt, Content {

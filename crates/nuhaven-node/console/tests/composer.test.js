@@ -14,10 +14,11 @@ import {
   submitWithoutResponse,
   testPage,
 } from "./browser.js";
+import { ALERT } from "./samples.js";
 import { createIncompressibleBytes } from "./testnet.js";
 
 /** Browsers take `.cap` for a packet capture. */
-const ALERT_FILE = { name: "alert.CAP", mimeType: "application/vnd.tcpdump.pcap", buffer: Buffer.from("<alert/>") };
+const ALERT_FILE = { name: "alert.CAP", mimeType: "application/vnd.tcpdump.pcap", buffer: Buffer.from(ALERT) };
 
 testPage("publishes both the text and the file that was attached after it", async (page) => {
   const text = "Evacuate the area in this alert.";
@@ -26,7 +27,7 @@ testPage("publishes both the text and the file that was attached after it", asyn
   await page.locator("#publish").click();
   await page.locator("#publish-result", { hasText: /Saved|outbox/ }).waitFor();
   await localNode.publishMessage("Delivered after the earlier messages of this sender");
-  const [[file], captions] = [await localNode.findDeliveries("<alert/>"), await localNode.findDeliveries(text)];
+  const [[file], captions] = [await localNode.findDeliveries(ALERT), await localNode.findDeliveries(text)];
   assert.deepEqual(
     captions.map(({ links }) => links),
     [[file?.id]],

@@ -3,14 +3,11 @@
 /** @import { Locator, Page } from "playwright-core" */
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { checkLayout, getButton, localNode, remoteNode, testPage } from "./browser.js";
+import { ALERT, MAP } from "./samples.js";
 
 const [CAP_TYPE, GEOJSON_TYPE] = ["application/cap+xml", "application/geo+json"];
 const HOSTILE_MARKUP = `<img src=x onerror="throw 1">`;
-const readSample = (/** @type {string} */ name) =>
-  readFileSync(new URL(`../../../nuhaven-formats/tests/samples/${name}`, import.meta.url), "utf8");
-const [ALERT, MAP] = [readSample("flood.cap"), readSample("fire.geojson")];
 
 /**
  * Returns the row of a new message.

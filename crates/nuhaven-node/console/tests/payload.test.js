@@ -41,7 +41,7 @@ testPage("decodes text in its declared charset", async (page) => {
     const message = page.locator(
       `#message-${await remoteNode.publishMessage(Buffer.from(hex, "hex"), { contentType })}`,
     );
-    await message.waitFor();
+    await message.locator(".payload").waitFor();
     assert.deepEqual(await message.locator(".payload").allTextContents(), [expected]);
   }
 });

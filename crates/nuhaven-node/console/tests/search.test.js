@@ -18,7 +18,10 @@ const CAP_TYPE = "application/cap+xml";
 
 /** @param {string} headline */
 function createAlert(headline, encoding = "UTF-8") {
-  const root = `<cap:alert xmlns:cap="urn:oasis:names:tc:emergency:cap:1.2"><cap:note>${headline}</cap:note></cap:alert>`;
+  const elements = { identifier: "a", sender: "b", sent: "2020-01-01T00:00:00Z", status: "Test", msgType: "Alert" };
+  const children = Object.entries({ ...elements, scope: "Public", note: headline });
+  const content = children.map(([name, text]) => `<cap:${name}>${text}</cap:${name}>`).join("");
+  const root = `<cap:alert xmlns:cap="urn:oasis:names:tc:emergency:cap:1.2">${content}</cap:alert>`;
   return `<?xml version="1.0" encoding="${encoding}"?>\n${root}`;
 }
 
@@ -134,6 +137,12 @@ testPage("publishes an attached alert.xml as a CAP alert, and other XML as XML",
   await getButton(page, "Add filter").click();
   await page.locator("#feed-end", { hasText: "matching messages" }).waitFor();
   const expected = [createAlert("Séisme, attached", "ISO-8859-1"), createAlert("Wildfire, attached")];
+  for (const count of [2, 1]) {
+    await page
+      .locator("#feed button", { hasText: "Show the source" })
+      .nth(count - 1)
+      .click();
+  }
   assert.deepEqual(await page.locator("#feed .payload").allTextContents(), expected);
 });
 
