@@ -124,5 +124,6 @@ are the reasons for the present design.
 | [catch-up](catch-up.md), [catch-up-cpu](catch-up-cpu.md), [backlog-fetch](backlog-fetch.md) | Fetching a backlog |
 | [fair-budget](fair-budget.md), [send-window](send-window.md) | Sharing the budget, and senders' backlogs |
 | [relay-load](relay-load.md), [full-uplinks](full-uplinks.md) | Saturated relays and uplinks |
+| [cap-and-geojson](cap-and-geojson.md) | Where documents are parsed, and the subject of a revised alert |
 | [memory-bounds](memory-bounds.md) | Memory that peers can cause |
 | [totality-tail](totality-tail.md) | The slowest deliveries |

@@ -35,9 +35,8 @@ Each is about 1 MiB, and fits in a gzip payload. The times are CPU time of a deb
 
 | Document | First version | With the limits |
 |---|---|---|
-| 90,000 elements whose prefix is the last of 4,000 | 1,200 ms | NS_RESULT |
-| 208,000 nested JSON objects | 120 ms, about 200 MB | refused |
-| OBJ_ROW
+| 90,000 elements whose prefix is the last of 4,000 | 1,200 ms | refused; 360 ms at the limit of 1,024 |
+| 208,000 nested JSON objects | 120 ms, about 200 MB | refused; 100 ms and at least 20 MB at the limit of 65,536 |
 | 400,000 XML nodes | 130 ms, 32 MB | the same |
 | A polygon of 250,000 positions | 60 ms | the same |
 
@@ -46,6 +45,8 @@ update by 38 s. The budget is now parse time.
 
 ## Real files
 
-REAL_RESULT
+Of 35 CAP files from the test data of `google/cap-library` and `oasiscap`, 25 got attributes, and four of CAP 1.0 were published without. Three were refused as invalid:
+one lacks `<scope>`, one has a DTD and one has an empty `<urgency>`. Three from IPAWS, of 103 to 459 KB, exceed 64 KiB even with gzip.
+Four maps of the NSW Rural Fire Service got their boxes.
 
 An alert whose area has only geocodes gets no `bbox`, even if another of its areas has a polygon. A box that is too small hides a warning, and a missing one only costs a reader some attention.
