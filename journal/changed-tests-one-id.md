@@ -44,7 +44,7 @@ A model-labelled check of the diffs up to 702e3a7d, by a model that wrote none o
 | `hubs_raise_the_windows_*` | The total is stricter. The minimum windows are **lower**, 6,524 for 11,857 and 1,299 for 1,565: the product gives up that window for memory | None. The effect on a hub's throughput was not measured here |
 | `lagging_headers_*` cleans up once, and `recent_large_headers_*` has a shorter filler | The same assertions. Justified: the new limit of recent versions would free the headers first, and has its own test | |
 
-Two tests failed for reasons outside the product.
+Three tests failed for reasons outside the product.
 
 **`node_that_returns_after_retention_reports_a_gap` found no gap.** I suspected the changed searches. But on six real processes, eb39fb9 and 702e3a7d behaved alike in five runs each:
 
@@ -59,6 +59,9 @@ So the test took "pruned from every log" for "gone", and passed only if that que
 **`publishes_replies_whose_links_are_pruned` had 32 liveness violations on an overloaded machine.** Its replies form 44 consecutive rounds, and the harness ends the run after 35 s, so it needs 21 updates per second.
 The violations were requests without an answer at that time, while updates still arrived. At a load average of 60 to 90, the trace took 18 s in RAM and 29 s on the shared disk.
 With disks limited to 1.5 MB/s it had 39 such violations, and with a timeout of 120 s the same disks delivered all 750 in 71 s without any. The test is unchanged.
+
+**The console's "loads skipped messages after the row below them is pruned" timed out on that machine, also with eb39fb9.** Its 500 messages pruned the first row too early, and the page rightly showed "Some messages expired unread".
+Their size in the log probably depends on how many share a sync. The log now has 8 MiB instead of 4, and the test asserts that precondition. A second reader has yet to check that change.
 
 ## Reproductions that the design has changed
 

@@ -104,7 +104,8 @@ testPage("lists the replies to a pruned message in their thread", async (page) =
 });
 
 testPage("loads skipped messages after the row below them is pruned", async (page) => {
-  await restartWithSmallRetention(localNode);
+  // The first row must outlast the 500 messages, which take more of the log if fewer of them share a sync.
+  await restartWithRetention(localNode, 8);
   await page.goto(`${localNode.api}/#content_type=text/plain`);
   const oldId = await localNode.publishMessage("Route 9 is closed.");
   await page.locator(`#message-${oldId}`).waitFor();
@@ -113,6 +114,7 @@ testPage("loads skipped messages after the row below them is pruned", async (pag
   await publishMaps();
   const skippedId = await localNode.publishMessage("Route 4 is closed.");
   await localNode.publishMessages(500);
+  await assert.doesNotReject(localNode.fetchJson(`/v1/messages/${oldId}`), "precondition: the first row is retained");
   await page.context().setOffline(false);
   const button = getButton(page, "Load skipped messages");
   await button.waitFor();
