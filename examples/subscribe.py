@@ -7,12 +7,14 @@ List the nodes with the longest retention first.
 """
 
 import base64
+import gzip
 import io
 import itertools
 import json
 import re
 import sys
 import time
+import zlib
 from collections.abc import Iterator
 from http.client import HTTPException
 from pathlib import Path
@@ -22,6 +24,7 @@ from urllib.request import ProxyHandler, Request, build_opener
 
 SEQ_INDEX_BITS = 18  # seq >> SEQ_INDEX_BITS identifies an incarnation of the sender.
 SILENCE_TIMEOUT_SECONDS = 6
+MAX_EXPANDED_SIZE = 1 << 20
 MAX_LAG_MS = 5000
 SAFE_URL = re.compile(r"https://.*|http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(/.*)?")
 OPENER = build_opener(ProxyHandler({}))  # A proxy from the environment would receive the token.
@@ -101,9 +104,20 @@ def is_deferred(error: HTTPError) -> bool:
     return error.code in (408, 429) or (error.code >= 500 and is_from_node)
 
 
+def expand_payload(payload: bytes) -> bytes:
+    """Return the content of a gzip payload, or the payload if it is malformed or exceeds MAX_EXPANDED_SIZE."""
+    try:
+        content = gzip.GzipFile(fileobj=io.BytesIO(payload)).read(MAX_EXPANDED_SIZE + 1)
+    except (EOFError, OSError, zlib.error):
+        return payload
+    return content if len(content) <= MAX_EXPANDED_SIZE else payload
+
+
 def decode_payload(record: dict[str, Any]) -> str | bytes:
     """Return the payload as text in its charset (by default UTF-8), or as bytes if it is not such text."""
     payload = base64.b64decode(record["payload"])
+    if record.get("payload_encoding") == "gzip":
+        payload = expand_payload(payload)
     charset = re.search(r';\s*charset="?([\w.:-]+)', record["content_type"], re.IGNORECASE)
     try:
         return payload.decode(charset[1] if charset else "utf-8")

@@ -28,7 +28,9 @@ fn curl_and_python_examples_publish_and_fail_over() {
     Process::spawn(create_command("publish.py").args([api, &link]), b"Reopened\x1b").expect_success();
     assert_eq!(testnet.wait_for_deliveries(0, 3).read_json_lines()[2]["links"][0], link);
     fs::write(testnet.resolve_path("note"), b"\x93\x8c\x8b\x9e").unwrap();
-    testnet.spawn_client(0, "publish note --content-type text/plain;charset=Shift_JIS").expect_success();
+    testnet
+        .spawn_client(0, "publish note --content-type text/plain;charset=Shift_JIS --payload-encoding gzip")
+        .expect_success();
     wait_until("subscribe.py has four messages", || subscriber.read_stdout().lines().count() >= 4);
     let expected_lines =
         ["Route 9 is closed", "Use Route 12", r"Reopened\x1b", "東京"].map(|text| format!("'node-0000': '{text}'\n"));
