@@ -55,14 +55,14 @@ pub fn measure_attribute_searches(reader: &Reader, references: &[MessageRef], di
     let by_circle = |text: &str| text.parse().map(|near| AttributeFilter { near: Some(near), ..Default::default() });
     for (name, attributes) in [
         ("subject", by_subject("road/123/8")),
-        ("subject prefix", by_subject("fire/123/9*")),
+        ("subject prefix", by_subject("fire/123/97*")),
         ("urgent", AttributeFilter { min_priority: Priority::Urgent, ..AttributeFilter::default() }),
-        ("bbox", AttributeFilter { bbox: Some("150,-35,150.06,-34.94".parse()?), ..AttributeFilter::default() }),
-        ("near, sparse area", by_circle("-29.5,150.5,8000")?),
-        ("near, dense latitude", by_circle("-33,151.5,2500")?),
+        ("bbox", AttributeFilter { bbox: Some("150,-35,150.03,-34.965".parse()?), ..AttributeFilter::default() }),
+        ("near, sparse area", by_circle("-29.5,150.5,4400")?),
+        ("near, dense latitude", by_circle("-33,151.5,1000")?),
         (
             "near, a quarter of the subjects",
-            AttributeFilter { near: by_circle("-35,150,7000")?.near, ..by_subject("road/*") },
+            AttributeFilter { near: by_circle("-35,150,4500")?.near, ..by_subject("road/*") },
         ),
     ] {
         let is_match = |&index: &usize| {

@@ -34,6 +34,8 @@ const MARGIN_DEGREES: f64 = 1e-5;
 
 pub fn push_attribute_terms(terms: &mut HeaderTerms, values: &AttributeValues<'_>) {
     if let Some(subject) = values.subject {
+        // One allocation also holds the terms of the whole subject, the priority and two boxes.
+        terms.reserve(subject.len().min(MAX_INDEXED_PREFIX_SIZE).div_ceil(CHUNK_SIZE) + 4);
         terms.extend(iter_chunk_terms(subject).chain([compute_subject_term(subject)]));
     }
     if !values.priority.is_routine() {
@@ -143,20 +145,22 @@ fn find_finest_cells([west, south, east, north]: [f64; 4]) -> [u64; 4] {
 pub struct AreaQuery {
     bbox: BoundingBox,
     circle: Option<Circle>,
+    /// The cells of `bbox` in the finest grid.
+    cells: [u64; 4],
 }
 
 impl AreaQuery {
     pub fn from_bbox(bbox: BoundingBox) -> Self {
-        Self { bbox, circle: None }
+        Self { bbox, circle: None, cells: find_finest_cells(bbox.to_array()) }
     }
 
     pub fn from_circle(circle: Circle) -> Self {
-        Self { bbox: circle.compute_bounding_box(), circle: Some(circle) }
+        Self { circle: Some(circle), ..Self::from_bbox(circle.compute_bounding_box()) }
     }
 
     /// Yields [`EVERYWHERE`], and for each grid the whole rows in which an intersecting box can start.
     pub fn iter_ranges(&self) -> impl Iterator<Item = TermRange> + use<> {
-        let [_, south, _, north] = find_finest_cells(self.bbox.to_array());
+        let [_, south, _, north] = self.cells;
         let row_ranges = (EXTENT_BITS..=MAX_LEVEL).map(move |level| {
             let to_term = |row| AREA | ((1 << level) + row) << (level + 2 * EXTENT_BITS);
             let [first_row, last_row] = [south, north].map(|row| row >> (MAX_LEVEL - level));
@@ -166,10 +170,15 @@ impl AreaQuery {
     }
 
     /// Returns whether an entry with `term`, which is in one of the ranges, may apply in this area.
+    #[inline]
     pub fn may_match(&self, term: Term) -> bool {
-        !is_area_term(term) || {
-            let bbox = GridBox::from_term(term).to_bounding_box();
-            self.bbox.intersects(&bbox) && self.circle.is_none_or(|circle| circle.intersects(&bbox))
-        }
+        let grid_box @ GridBox { level, cells: [west, _, east, _] } = GridBox::from_term(term);
+        let [first_column, last_column] = [self.cells[0], self.cells[2]].map(|column| column >> (MAX_LEVEL - level));
+        // The columns reject most boxes, unless the area touches the antimeridian.
+        let is_interior = 0 < first_column && self.cells[0] < self.cells[2] && last_column + 1 < 1 << level;
+        let intersects =
+            |bbox| self.bbox.intersects(&bbox) && self.circle.is_none_or(|circle| circle.intersects(&bbox));
+        !is_area_term(term)
+            || !(is_interior && (east < first_column || last_column < west)) && intersects(grid_box.to_bounding_box())
     }
 }

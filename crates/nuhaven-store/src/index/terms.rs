@@ -110,7 +110,7 @@ impl Clause {
         Self::new([], &[Kind::Gap])
     }
 
-    /// Returns conditions that every match of `filter` meets, with the most selective first.
+    /// Returns conditions that every match of `filter` meets.
     pub fn list_for_filter(filter: &Filter) -> Vec<Self> {
         let (mut clauses, any_header) = (Vec::new(), [Kind::Gap, Kind::UnknownHeader]);
         if !filter.cited_ids.is_empty() {
