@@ -42,9 +42,15 @@ With a cold cache, before the page index, a search took 0.3 to 1.7 s on that mac
 
 ## Cost
 
-An update without attributes adds no term and no byte. With a subject of 12 bytes, a priority and an area, the store took 19.7 to 21.1 µs per delivery instead of 14.8 to 16.7, and 210 more bytes of disk
-(three alternating runs of 100,000 messages of 1 KiB, at the same load). Against the 115 µs of a delivery on an idle machine, that is at most 3 to 4% if every update has all three.
-Reallocation of the terms was visible in the profile and is gone since; we did not repeat the measurement.
+An update without attributes adds no term and no byte. A subject of 12 bytes, a priority and an area add 210 bytes of disk, and this much to the store's 15 to 20 µs of CPU per delivery,
+in alternating runs of 100,000 messages of 1 KiB at a load average of 90 to 150:
+
+| Version | Added µs, per pair of runs |
+|---|---|
+| The terms grow by reallocation, which the profile showed | 4.4, 3.4, 4.9 |
+| One allocation | 3.1, 1.6, -1.5, 1.8, 2.0 |
+
+The median is 1.6% of the 115 µs that a whole delivery takes. No whole node was compared, because the machine's load varied by more than that.
 
 ## Urgent updates
 
