@@ -11,9 +11,9 @@ use crate::member_table::MemberTable;
 use crate::types::{MemberId, Slot};
 
 const USAGE_TIME_CONSTANT: Duration = Duration::from_secs(3);
-/// Capacity is idle, and can be borrowed, below this share of the budget. The rest absorbs bursts and repairs: relays
-/// that run at the whole budget have full uplinks, which delays every sender.
-const IDLE_SHARE: f64 = 0.8;
+/// Capacity is idle, and can be borrowed, below this share of the budget. The rest absorbs bursts. The budget
+/// itself leaves slack on the link.
+const IDLE_SHARE: f64 = 0.95;
 
 /// It covers the time between two polls.
 const MIN_BURST_SHARE: f64 = 0.25;
@@ -237,7 +237,7 @@ mod tests {
 
     #[test]
     fn borrower_gets_only_the_idle_share() {
-        for (weight, expected_count) in [(1.0, 80), (1e6, 100)] {
+        for (weight, expected_count) in [(1.0, 95), (1e6, 100)] {
             let mut queue = FairQueue::default();
             for index in 0..200 {
                 queue.push(create_share(0, index, 100.0, weight), (), f64::INFINITY);
