@@ -35,3 +35,19 @@ The roster must not depend on who is Byzantine, but the workload's Zipf distribu
 The last is used. Outside the hub class the adversary chooses freely, so hostile placement is as strong as before, and the tests' small scenarios keep their attackers.
 
 The honest 9.2 MB/s and the attackers' 2.2 MB/s exceed the budget of 11 MB/s. If all attackers flood on 200 Mbit/s, some sender must therefore fall behind.
+
+## What reservations gain alone, on trees
+
+`simulate --rate 2000 --duration 12 --network wan --byzantine 0.2 --seed 101`, one run each; 160 nodes with `--full-quorums`. The figures are p50 / p99 in ms, and no run had a violation.
+"Before" is eb39fb9 with 13 MB/s. The other columns have reserved rates as the weights of the same fair order, 11 MB/s, and the adversary's new choice of hubs.
+
+| Nodes, behavior | Before | Borrowing up to 80% of the budget | Up to 95% |
+|---|---|---|---|
+| 160, `flood-hub` | 1,334 / 8,355 | 1,048 / 7,238 | Not run |
+| 20, `flood-hub` | 1,312 / 2,229 | Not run | 1,260 / 2,357 |
+| 20, `silent` | 536 / 1,052 | 566 / 1,887 | 546 / 776 |
+| 20, `mixed` | 535 / 691 | 575 / 2,196 | 558 / 997 |
+
+**Weights alone do not cure the flood.** The expectation was a p99 under 3 s. But the benchmark's hub is 5% above its rate, and that order makes a sender a borrower after 3 s of its rate.
+
+The first version was even worse without a flood: borrowers got 80% of the budget, or 8.8 MB/s, which is less than the honest traffic. 95% restores the earlier 10.4 MB/s. With 100%, `silent` and `mixed` had the same figures.
