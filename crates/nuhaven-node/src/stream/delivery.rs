@@ -338,7 +338,8 @@ impl DeliveryStream {
         if self.frontier_report.as_ref().is_some_and(|report| report.is_stale(reader, self.cursor, stream_age)) {
             self.frontier_report = Some(FrontierReport::new(reader, &self.seen, stream_age));
         }
-        self.lookup = (!self.seen.is_empty()).then_some(Lookup::Checkpoint { expired_sender: None });
+        self.lookup =
+            self.seen.needs_update(reader.get_end_cursor()).then_some(Lookup::Checkpoint { expired_sender: None });
         self.create_marks(reader, node);
     }
 

@@ -23,6 +23,8 @@ pub struct SeenSet {
     entries: Vec<SeenEntry>,
     /// Every entry with `is_delivered` precedes this position.
     delivered_end: u64,
+    /// The end of the log before the last search for such entries.
+    scanned_end: u64,
     /// By sender, the highest entry that is not resolved. Nothing is known about the lower chains.
     unresolved_ends: BTreeMap<MemberId, Slot>,
     /// By sender, the highest chain at which the ancestry of a mark ends early. The mark covers all gaps below it.
@@ -181,6 +183,12 @@ impl SeenSet {
         self.add_slots(slots);
     }
 
+    /// Returns whether resolving or removing entries may change the set. Both scan all entries.
+    pub fn needs_update(&self, end: Cursor) -> bool {
+        !self.unresolved_ends.is_empty()
+            || self.entries.iter().any(|entry| entry.is_delivered || end.position() != self.scanned_end)
+    }
+
     /// Removes the entries that the previous call found in the log, once `cursor` has passed them. Returns whether
     /// it has removed any.
     pub fn remove_passed_entries(&mut self, reader: &Reader, cursor: Cursor) -> bool {
@@ -188,6 +196,7 @@ impl SeenSet {
         if cursor.position() >= self.delivered_end && self.unresolved_ends.is_empty() {
             self.entries.retain(|entry| !entry.is_delivered);
             self.entries.shrink_to_fit();
+            self.scanned_end = reader.get_end_cursor().position();
             for entries in self.entries.chunk_by_mut(|first, second| first.last.sender == second.last.sender) {
                 let chains = Chains::read(reader, entries[0].last.sender);
                 for SeenEntry { last, is_delivered, .. } in entries {
