@@ -63,6 +63,20 @@ With disks limited to 1.5 MB/s it had 39 such violations, and with a timeout of 
 **The console's "loads skipped messages after the row below them is pruned" timed out on that machine, also with eb39fb9.** Its 500 messages pruned the first row too early, and the page rightly showed "Some messages expired unread".
 Their size in the log probably depends on how many share a sync. The log now has 8 MiB instead of 4, and the test asserts that precondition. A second reader has yet to check that change.
 
+A second, model-labelled reading of the later changes:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `node_that_returns_after_retention_reports_a_gap` | Restarts the sender first | As strict. Its outbox served the pruned updates, so no gap was due. |
+| Console, "loads skipped messages after the row below them is pruned" | 8 MiB instead of 4, and a precondition | As strict. The row must outlast the 500 messages. |
+| `holder_that_crashes_during_a_catch_up_*` | 2.5 s more if the crash has cut off a response | **Weaker** in that case, which took 14.5 s against 14. The documented deadline always had that extension. |
+
+Two changes have had no second reader. `borrower_gets_only_the_idle_share` follows its constant from 80% to 95%. The roster's format tests state the budget of 13 MB/s
+that their hashes cover, because they failed when the default changed; the hashes are the same.
+
+`checkpoints_of_open_streams_have_a_total_bound` timed out twice on an overloaded machine, and is unchanged. Each of its streams searched the log for 200,000 entries at every
+heartbeat. A stream now does that only after the log has grown.
+
 ## Reproductions that the design has changed
 
 Of 109 reproductions on real processes, 95 passed at eb39fb9. Five of the others are known issues or a stated limit (F1, F9, F13, F14 and S7). These nine cannot pass unchanged, and tests on real processes replace them.

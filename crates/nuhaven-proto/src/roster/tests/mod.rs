@@ -21,7 +21,9 @@ fn create_member(index: usize) -> Member {
 /// Returns versions 1 to `version_count`, each of which adds one member to the previous one.
 fn create_chain(member_count: usize, version_count: usize) -> Vec<SignedRoster> {
     let members = (0..member_count).map(create_member).collect();
-    let mut chain = vec![SignedRoster::create_single_authority(SEED, members, Budget::DEFAULT).unwrap()];
+    // The hashes in the tests of the formats cover this budget.
+    let budget = Budget { messages_per_second: 12_000, bytes_per_second: 13_000_000 };
+    let mut chain = vec![SignedRoster::create_single_authority(SEED, members, budget).unwrap()];
     while chain.len() < version_count {
         let next = chain
             .last()
