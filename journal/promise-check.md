@@ -390,6 +390,12 @@ the times for which that thread ran and waited for a core add up to about the wh
 
 ### A timeout in `checkpoints_of_open_streams_have_a_total_bound`
 
-The test once waited over 8 s for a response on a loaded machine. Each of its requests has 200,000 entries, and takes about 0.25 s of CPU in a debug build, mostly for JSON and B-tree insertions.
-Each open stream also looks up all its undelivered entries at every heartbeat, with one lock acquisition each, on the four threads that serve new requests. That cost does not fall when CPU is scarce.
-On a core shared with 12 busy loops, the test passed in 107 s instead of 14, and those lookups grew from about 7% to about 25% of the profile. The timeout itself was not reproduced, and nothing was changed.
+The test sometimes waited over 8 s for a response while the whole `api` suite ran, whose nodes share one process. Each of its requests has 200,000 entries, and takes about 0.25 s of CPU in a debug build.
+
+| Attempt | Result |
+|---|---|
+| First guess, wrong: too little CPU, of which the open streams' lookups take a growing share | Alone on a core with 12 busy loops, the test passed, in 107 s instead of 14 |
+| The whole suite with glibc's allocator | 3 of 3 runs failed |
+| The whole suite with mimalloc, the product's allocator, as the test binary's global one (kept) | 3 of 3 runs passed |
+
+The probable cause is contention for the process's mmap lock, which glibc takes whenever it grows, trims or maps a heap. That was not profiled. The test is unchanged.

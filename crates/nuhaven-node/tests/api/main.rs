@@ -33,3 +33,7 @@ mod streams;
 mod upgrade;
 mod urgent_updates;
 mod verification;
+
+/// The product's allocator. With glibc's, tests that allocate much time out while the whole suite runs in this process.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
