@@ -1,4 +1,4 @@
-//! Control packets, those of the fence and of the queries for stability included.
+//! Control packets, those of the fence, of the queries for stability and of receipts included.
 #![no_main]
 
 use nuhaven_fuzz::ROSTERS;

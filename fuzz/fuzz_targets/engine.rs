@@ -20,8 +20,8 @@ use nuhaven_proto::types::{
 };
 use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_proto::wire::{
-    self, ChainReport, ChainVotes, FencePacket, FenceReply, FenceRequest, Frame, Packet, Reroute, RoutedMessage,
-    SignedRequest, TagSize,
+    self, ChainReport, ChainVotes, FencePacket, FenceReply, FenceRequest, Frame, Packet, ReceiptPacket, Reroute,
+    RoutedMessage, SignedRequest, TagSize,
 };
 use nuhaven_store::{Config, Flusher, MemoryFileSystem};
 
@@ -65,6 +65,12 @@ enum Step<'a> {
         is_refusal: bool,
         proofs: [u8; 2],
         claims: Vec<Claim>,
+    },
+    /// A query, or with `is_delivered` an answer to a survey that node 0 starts.
+    SendReceipt {
+        receiver_mask: u8,
+        reference: u8,
+        is_delivered: Option<bool>,
     },
     SendStability {
         receiver_mask: u8,
@@ -286,6 +292,14 @@ impl<'a> Network<'a> {
                 if let Some(packet) = self.create_fence_answer(receiver, is_refusal, proofs, &claims) {
                     self.send_control(1 << receiver.0, Packet::Fence(Box::new(packet)));
                 }
+            }
+            Step::SendReceipt { receiver_mask, reference, is_delivered } => {
+                let update = self.get_reference(reference).unwrap_or_default();
+                let Ok(survey_id) = self.nodes[0].0.start_receipt_survey(self.now, update) else { return };
+                let packet = is_delivered.map_or(ReceiptPacket::Query { survey_id, update }, |is_delivered| {
+                    ReceiptPacket::Answer { survey_id, is_delivered }
+                });
+                self.send_control(receiver_mask, Packet::Receipt(packet));
             }
             Step::SendStability { receiver_mask, reference, ends } => {
                 let MessageRef { slot, id } = self.get_reference(reference).unwrap_or_default();

@@ -6,10 +6,12 @@ use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, CONNECTION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::{Instant, sleep};
 
 use crate::stream::limit_duration;
 use crate::types::{
-    Deletion, Delivery, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster, SenderList, Status,
+    Deletion, Delivery, DeliveryReceipts, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster,
+    SenderList, Status,
 };
 use crate::{Error, Result};
 
@@ -114,6 +116,23 @@ impl Client {
     /// The node expands a compressed payload.
     pub async fn get_payload(&self, id: &str) -> Result<Bytes> {
         Ok(self.get_message_resource(id, "/payload").await?.bytes().await?)
+    }
+
+    /// Asks every member whether it has delivered a message. At the node's rate limit, it waits for up to 10 s.
+    pub async fn get_receipts(&self, id: &str) -> Result<DeliveryReceipts> {
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        loop {
+            let error = match self.get_message_resource(id, "/receipts").await {
+                Ok(response) => return read_json(response).await,
+                Err(error) => error,
+            };
+            let delay_ms =
+                error.problem().filter(|problem| problem.status == 429).and_then(|problem| problem.retry_after_ms);
+            match delay_ms.map(Duration::from_millis) {
+                Some(delay) if delay < deadline.saturating_duration_since(Instant::now()) => sleep(delay).await,
+                _ => return Err(error),
+            }
+        }
     }
 
     /// Returns the node's queued, pending and failed updates, without payloads.

@@ -88,6 +88,17 @@ pub struct Receipt {
     pub warnings: Vec<String>,
 }
 
+/// The names of the active members, in the order of the roster, by their own statements about one message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeliveryReceipts {
+    /// It is in the node's log, or was pruned from it.
+    pub delivered: Vec<String>,
+    /// The node has not delivered it yet, or a gap has skipped it.
+    pub missing: Vec<String>,
+    /// The node did not answer in time.
+    pub unreachable: Vec<String>,
+}
+
 /// What a node knows about an update that it has removed from its outbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -51,6 +51,7 @@ const SCRIPTS: &[Asset] = include_scripts![
     "outbox",
     "payload",
     "quote",
+    "receipts",
     "search",
     "storage",
     "thread",

@@ -19,6 +19,7 @@ pub mod params;
 mod payloads;
 pub mod prefetch;
 mod publisher;
+mod receipts;
 pub mod recorded;
 mod relay;
 mod repair;

@@ -11,6 +11,7 @@ mod outbox;
 mod output;
 mod params;
 mod publish;
+mod receipts;
 mod record;
 mod roster;
 mod selection;
@@ -58,6 +59,8 @@ enum Command {
     History(history::HistoryArguments),
     /// Print the delivered messages that cite a message.
     Replies(history::RepliesArguments),
+    /// Ask every member whether it has delivered a message.
+    Receipts(receipts::Arguments),
     /// List this node's updates that are not saved yet, or follow one of them.
     Outbox(outbox::Arguments),
     /// Check the content and signature of messages against the signed roster.
@@ -100,6 +103,7 @@ fn main() -> ExitCode {
         Command::Get(arguments) => block_on(inspect::print_message(arguments, json)),
         Command::History(arguments) => block_on(history::print_history(arguments, json)),
         Command::Replies(arguments) => block_on(history::print_replies(arguments, json)),
+        Command::Receipts(arguments) => block_on(receipts::run(arguments, json)),
         Command::Outbox(arguments) => block_on(outbox::run(arguments, json)),
         Command::Verify(arguments) => block_on(verify::run(arguments, json)),
         Command::Status(node) => block_on(inspect::print_status(node, json)),

@@ -10,6 +10,7 @@ mod following;
 mod forgotten_echoes;
 mod model;
 mod oracle;
+mod receipts;
 mod repair;
 mod replayed_history;
 mod restart_backlog;

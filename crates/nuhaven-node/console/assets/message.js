@@ -10,6 +10,7 @@ import { createBadge, createButton, createElement } from "./dom.js";
 import { abbreviateId, formatCount, formatDuration, formatTime } from "./format.js";
 import { downloadPayload } from "./payload.js";
 import { cacheQuote, renderCitation } from "./quote.js";
+import { createReceiptsButton } from "./receipts.js";
 
 /** The network delivers to a reachable node within this time. */
 const MAX_DELAY_MS = 5000;
@@ -47,6 +48,7 @@ export function renderMessage(delivery, maxQuoteCount) {
     createReplyButton(cacheQuote(delivery)),
     createElement("a", { className: "action", href: `#message=${id}` }, "Thread"),
     createButton("Download", () => downloadPayload(delivery)),
+    createReceiptsButton(id),
     createElement(
       "span",
       { className: "metadata muted fill", title: id },

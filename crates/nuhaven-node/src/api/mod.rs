@@ -14,6 +14,7 @@ mod outbox;
 mod pool;
 mod problem;
 mod publish;
+mod receipts;
 mod request;
 mod roster;
 mod senders;
@@ -102,6 +103,7 @@ pub fn create_router(
         .route("/v1/messages/{id}/payload", get(messages::get_payload))
         .route("/v1/messages/{id}/features", get(documents::get_features))
         .route("/v1/messages/{id}/replies", get(deliveries::list_replies))
+        .route("/v1/messages/{id}/receipts", get(receipts::get_receipts))
         .route("/v1/outbox", get(outbox::list_outbox))
         .route("/v1/outbox/{id}", get(outbox::get_outbox_entry).delete(outbox::delete_outbox_entry))
         .route("/v1/token", get(auth::get_token))

@@ -20,6 +20,7 @@ use super::{auth, deliveries, documents, messages, outbox, publish, roster, send
         messages::get_payload,
         documents::get_features,
         deliveries::list_replies,
+        super::receipts::get_receipts,
         outbox::list_outbox,
         outbox::get_outbox_entry,
         outbox::delete_outbox_entry,

@@ -52,7 +52,7 @@ impl ApiError {
         error
     }
 
-    fn with_retry_after(mut self, delay: Duration) -> Self {
+    pub fn with_retry_after(mut self, delay: Duration) -> Self {
         self.0.retry_after_ms = Some((delay.as_millis() as u64).saturating_add(1));
         self
     }

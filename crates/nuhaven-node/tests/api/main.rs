@@ -24,6 +24,7 @@ mod outbox_damage;
 mod outbox_states;
 mod publish;
 mod readiness;
+mod receipts;
 mod requests;
 mod restored_updates;
 mod retries;

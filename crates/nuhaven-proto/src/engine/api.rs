@@ -9,6 +9,7 @@ use super::Engine;
 pub use crate::config::Settings;
 use crate::message::Header;
 pub use crate::publisher::api::*;
+pub use crate::receipts::{SurveyError, SurveyId, SurveyResult};
 use crate::roster::{Roster, RosterFork};
 pub use crate::sync::Mode;
 use crate::types::{Class, MemberId, MessageId, Now, SendQueues, Transmit};

@@ -5,6 +5,7 @@
 //! | `publisher` | Keeps this node's updates, signs each once, and carries it until it is stable |
 //! | `fence` | This node's requests for a new term, and its promises to others |
 //! | `stability` | Which slots and updates most members have delivered |
+//! | `receipts` | Which members have delivered an update |
 //! | `relay` | Pushes messages along the trees, in the fair order of `flow` |
 //! | `payloads` | Verifies arrivals in batches |
 //! | `broadcast` | Votes, decides and delivers |
@@ -16,7 +17,7 @@
 //! | Module | Routes |
 //! |---|---|
 //! | `publishing` | A client's message to the relays |
-//! | `fencing`, `stability_queries` | The requests and replies of those two components |
+//! | `fencing`, `stability_queries`, `receipt_queries` | The requests and replies of those components |
 //! | `receiving` | An arrival to the log, the relay and the rules |
 //! | `voting` | Frames to the rules, and their votes and deliveries to the log and out |
 //! | `repairing`, `chain_queries` | What is missing to requests, and requests to replies |
@@ -31,6 +32,7 @@ mod fencing;
 mod forgotten_echoes;
 mod membership;
 mod publishing;
+mod receipt_queries;
 mod receiving;
 mod repairing;
 mod stability_queries;
@@ -55,6 +57,7 @@ use crate::keys::NodeKey;
 use crate::message::Header;
 use crate::payloads::Payloads;
 use crate::publisher::Publisher;
+use crate::receipts::Receipts;
 use crate::relay::Relay;
 use crate::repair::{DamagedMessages, Extent, Queries, Requester, Responder, Searches};
 use crate::roster::{RosterHistory, RosterLog, RosterSync};
@@ -154,6 +157,7 @@ pub struct Engine {
     publisher: Publisher,
     proposer: Proposer,
     acceptor: Acceptor,
+    receipts: Receipts,
     stability: Stability,
     relay: Relay,
     usage: Usage,
@@ -239,6 +243,7 @@ impl Engine {
             publisher: Publisher::new(now.monotonic, key, member_id),
             proposer: Proposer::default(),
             acceptor: Acceptor::new(&recovered),
+            receipts: Receipts::default(),
             stability: Stability::default(),
             broadcast,
             requester: Requester::default(),
@@ -394,6 +399,7 @@ impl Engine {
             Packet::EvidenceRequest { known } => self.handle_evidence_request(peer, &known),
             Packet::Roster(packet) => self.handle_roster_packet(peer, packet),
             Packet::Fence(packet) => self.handle_fence_packet(peer, *packet),
+            Packet::Receipt(packet) => self.handle_receipt_packet(peer, packet),
             Packet::StabilityQuery(slots) => self.handle_stability_query(peer, &slots),
             Packet::StabilityReports(reports) => self.handle_stability_reports(peer, &reports),
         }
@@ -437,7 +443,8 @@ impl Engine {
                     && !self.relay.has_injections()))
             && self.responder.is_idle()
             && !self.relay.has_queued_pushes()
-            && !self.liveness.has_requests();
+            && !self.liveness.has_requests()
+            && self.receipts.is_idle(self.now.monotonic);
         self.timers.maintained_at + if is_idle { Liveness::PROBE_INTERVAL } else { MAINTENANCE_INTERVAL }
     }
 
@@ -455,6 +462,7 @@ impl Engine {
         self.maintain_relay();
         self.maintain_outbox(queues);
         self.maintain_fence();
+        self.send_receipt_queries();
         if self.timers.cleanup.try_fire(now, CLEANUP_INTERVAL) {
             self.release_memory();
         } else if self.broadcast.needs_compaction() {

@@ -17,6 +17,7 @@ pub use steps::{PendingSenders, Step};
 pub use tag::{TagKey, TagSeed, TagSize};
 
 pub use crate::fence::{FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, SignedRequest};
+pub use crate::receipts::ReceiptPacket;
 use crate::roster::{RosterDigest, RosterPacket};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 
@@ -72,6 +73,7 @@ pub enum Packet {
     /// Asks how far the receiver has come in the chain of each slot. With an id, it compares the original there too.
     StabilityQuery(Vec<Target>),
     StabilityReports(Vec<ChainReport>),
+    Receipt(ReceiptPacket),
 }
 
 impl Packet {

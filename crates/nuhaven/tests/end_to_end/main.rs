@@ -18,6 +18,7 @@ mod key_horizon;
 mod lifecycle;
 mod outbox;
 mod outputs;
+mod receipts;
 mod roster_fork;
 mod search;
 mod stale_roster;
