@@ -113,6 +113,40 @@ fn merges_hosts_and_reports_missing_one() {
 }
 
 #[test]
+fn merged_time_table_has_every_phase_stage_and_share() {
+    let directory = tempfile::tempdir().unwrap();
+    let first_address = 0x7fe0_0000 | (std::process::id() % (1 << 20)) << 1;
+    let hosts = [0, 1].map(|index| Ipv4Addr::from_bits(first_address + index).to_string()).join(",");
+    let start_at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
+    let children = [0, 1].map(|index| {
+        // Nodes log one message in 128, so the chance of an empty sample is below 1e-8.
+        let mut command = create_command(&format!(
+            "run --json --nodes 4 --rate 800 --payload-size 100 --duration 3 --network wan --drain-timeout 5 \
+             --hosts {hosts} --host-index {index} --start-at {start_at} --summary {index}.gz"
+        ));
+        command.current_dir(&directory).spawn().unwrap()
+    });
+    children.into_iter().for_each(|child| drop(parse_report(child.wait_with_output().unwrap(), 0)));
+    let report = parse_report(create_command("merge --json .").current_dir(&directory).output().unwrap(), 0);
+
+    let table = &report["time_table"];
+    let list_values = |rows: &str, pointer: &str| -> Vec<f64> {
+        table[rows].as_array().unwrap().iter().map(|row| row.pointer(pointer).unwrap().as_f64().unwrap()).collect()
+    };
+    assert_eq!(list_values("phases", "/finished_percent"), [100.0; 5], "{table}");
+    assert_eq!(list_values("stages", "/finished_percent"), [100.0; 7], "{table}");
+    let last_times = list_values("stages", "/typical_ms/last");
+    assert!(last_times.is_sorted(), "{table}");
+    // Payload, ready, commit and delivery each take a one-way delay.
+    assert!([1, 3, 4, 5].iter().all(|stage| last_times[*stage] > last_times[stage - 1]), "{table}");
+    assert!(last_times[6] <= report["latency_ms"]["max"].as_f64().unwrap() * 1.07, "{report}");
+    let shares = list_values("shares", "/first_90_percent");
+    let [engine_sum, host_sum] = [&shares[..4], &shares[9..]].map(|shares| shares.iter().sum::<f64>());
+    assert!((engine_sum - 100.0).abs() < 1.0 && host_sum > 99.0, "{table}");
+    assert!(shares[0] + shares[1] > 0.0 && shares[6] > 0.0, "{table}");
+}
+
+#[test]
 fn host_without_quorum_ends_and_writes_diagnostics() {
     let directory = tempfile::tempdir().unwrap();
     let first_address = 0x7fc0_0000 | (std::process::id() % (1 << 20)) << 1;

@@ -46,6 +46,8 @@ pub struct Counters {
     pub pacing_rate: u64,
     /// Gauge: bytes that wait in send queues.
     pub queued_bytes: u64,
+    /// Gauge: the queued bytes that wait only for the uplink, not for a peer's window or handshake.
+    pub uplink_backlog_bytes: u64,
     /// Gauge: bytes in retransmit and reassembly buffers.
     pub buffered_bytes: u64,
 }

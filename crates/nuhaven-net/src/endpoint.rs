@@ -257,6 +257,7 @@ impl Endpoint {
         counters.sent.datagrams = context.batch.datagram_count;
         counters.pacing_rate = self.table.uplink.as_ref().map_or(0, UplinkEstimator::get_pacing_rate);
         counters.queued_bytes = context.memory.queued as u64;
+        counters.uplink_backlog_bytes = context.uplink_backlog as u64;
         counters.buffered_bytes = (context.memory.retransmit + context.memory.reassembly) as u64;
         counters
     }

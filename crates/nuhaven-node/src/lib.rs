@@ -26,5 +26,6 @@ pub mod stream;
 pub use config::Config;
 pub use config_check::{CheckReport, check_config};
 pub use legacy_outbox::verify_outbox;
+pub use logger::install_logger;
 pub use node::{Hooks, run, run_until, run_with};
 pub use server::get_send_queue_size;

@@ -138,6 +138,7 @@ fn register_transport(registry: &mut Registry, transport: &nuhaven_net::Counters
         ("sessions", "Established sessions", transport.session_count),
         ("pacing_bytes_per_second", "Configured or measured uplink rate", transport.pacing_rate),
         ("queued_bytes", "Bytes in send queues", transport.queued_bytes),
+        ("uplink_backlog_bytes", "Queued bytes that wait only for the uplink", transport.uplink_backlog_bytes),
         ("buffered_bytes", "Bytes held for reassembly and repair", transport.buffered_bytes),
     ];
     register_gauges(registry, &gauges);
@@ -147,6 +148,7 @@ fn register_storage(registry: &mut Registry, api: &Api) {
     let statistics = api.reader.get_statistics();
     let counters = [
         ("commits", "Group commits", statistics.sync_count),
+        ("commit_microseconds", "Time spent in group commits", api.handle.get_commit_micros()),
         ("written_bytes", "Bytes written", statistics.written_bytes),
         ("repairs", "Repairs of damaged data", statistics.repair_count),
     ];

@@ -90,6 +90,7 @@ impl Log {
             _ => 0,
         };
         self.is_sync_requested |= self.message_bytes >= MAX_BATCH_BYTES;
+        crate::stage_log::log_stages(&record);
         self.storage.append(record);
     }
 

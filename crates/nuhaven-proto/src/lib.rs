@@ -26,6 +26,7 @@ mod repair;
 pub mod roster;
 pub mod sample;
 mod stability;
+mod stage_log;
 pub mod storage;
 mod sync;
 #[cfg(test)]

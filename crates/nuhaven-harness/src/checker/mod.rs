@@ -10,8 +10,8 @@ pub use nuhaven_oracle::{Promise, TOTALITY_LIMIT, Violation, Violations};
 
 use crate::report::{Recovery, Summary, to_milliseconds};
 use crate::scenario::Scenario;
-pub use receipts::Clocks;
 use receipts::subtract_time;
+pub use receipts::{Clocks, list_receipts};
 
 /// Checks everything that the nodes in `history` show by themselves. The caller fills `Summary::measurements`.
 pub fn summarize_history(scenario: &Scenario, schedule: &Schedule, history: &History, clocks: &Clocks) -> Summary {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use nuhaven_oracle::{History, NEVER, Outage, Schedule};
+use nuhaven_oracle::{History, NEVER, NodeHistory, Outage, Schedule};
 
 use crate::report::{Group, Percentiles, StageSample, Summary, get_stage_sample_step};
 use crate::scenario::Scenario;
@@ -32,12 +32,7 @@ pub(super) fn record_receipts(
     let publications = Vec::from_iter(history.catalog.messages().iter().map(|message| schedule.find_update(message)));
     let mut delays = Vec::new();
     for node in &history.nodes {
-        let mut receipts = vec![NEVER; scenario.publications.len()];
-        for delivery in node.logs().flat_map(|log| &log.deliveries) {
-            if let Some(index) = publications[delivery.message as usize] {
-                receipts[index as usize] = receipts[index as usize].min(delivery.received_at());
-            }
-        }
+        let receipts = list_receipts(scenario, &publications, node);
         let mut is_skipped = vec![false; receipts.len()];
         if !node.log.gaps.is_empty() {
             let times = publications.iter().zip(node.log.list_receipt_times(&history.catalog));
@@ -49,6 +44,17 @@ pub(super) fn record_receipts(
     }
     record_node_latencies(scenario, history, outages, &delays, summary);
     summary.stage_samples = sample_stages(scenario, schedule, history, clocks, &delays);
+}
+
+/// Returns when the client of `node` first had each publication. `publications` maps catalog indexes to those.
+pub fn list_receipts(scenario: &Scenario, publications: &[Option<u32>], node: &NodeHistory) -> Vec<Duration> {
+    let mut receipts = vec![NEVER; scenario.publications.len()];
+    for delivery in node.logs().flat_map(|log| &log.deliveries) {
+        if let Some(index) = publications[delivery.message as usize] {
+            receipts[index as usize] = receipts[index as usize].min(delivery.received_at());
+        }
+    }
+    receipts
 }
 
 /// Saturating subtraction that preserves [`NEVER`].

@@ -59,7 +59,7 @@ impl Percentiles {
     }
 }
 
-fn get_quantile(sorted_values: &[f32], per_mille: usize) -> f64 {
+pub(super) fn get_quantile(sorted_values: &[f32], per_mille: usize) -> f64 {
     round_figure(sorted_values[(sorted_values.len() * per_mille).div_ceil(1000) - 1].into())
 }
 

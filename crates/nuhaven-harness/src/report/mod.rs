@@ -5,6 +5,7 @@ mod merge;
 mod stages;
 mod summary;
 mod text;
+mod time_table;
 
 use std::{process::ExitCode, time::Duration};
 
@@ -14,6 +15,9 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 pub use stages::{StageSample, Stages, get_stage_sample_step};
 pub use summary::*;
+pub use time_table::{
+    HostTimes, NODE_STAGE_COUNT, NetworkModel, NodeTimes, Percentages, STAGE_NAMES, Share, TimeTable,
+};
 
 use crate::checker::Violations;
 use crate::scenario::{Outage, Scenario, ScenarioArguments, compute_outages};
@@ -64,6 +68,9 @@ pub struct Report {
     pub checked_nodes: usize,
     pub budget: Budget,
     pub arguments: ScenarioArguments,
+    /// Only `run` and `merge` measure it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_table: Option<TimeTable>,
     /// Fields that only one command reports.
     #[serde(flatten)]
     pub details: Map<String, Value>,
@@ -147,6 +154,7 @@ impl Report {
             checked_nodes: nodes.len(),
             budget: scenario.budget,
             arguments: scenario.arguments.clone(),
+            time_table: None,
             details: Map::new(),
         }
     }

@@ -1,15 +1,15 @@
 //! The time that a sample of the publications spends in each stage.
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::Percentiles;
 use crate::scenario::Scenario;
 
-/// Bounds the size of a summary.
+/// Bounds the memory of a summary.
 const MAX_SAMPLE_COUNT: usize = 2000;
 
 /// One publication at the reachable nodes of one host. Times are microseconds since its scheduled time.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct StageSample {
     pub publication: u32,
     /// The header's timestamp, if the start of the schedule is known on the sender's clock.

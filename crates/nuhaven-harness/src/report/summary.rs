@@ -22,6 +22,8 @@ pub struct Summary {
     /// group has no sample, and infinite if a node never delivered it.
     #[serde(skip)]
     pub delays: [Vec<f32>; 4],
+    /// Summary files omit them, because the time table shows the same in less space.
+    #[serde(skip)]
     pub stage_samples: Vec<StageSample>,
     pub p99_ms_by_node: BTreeMap<usize, f64>,
     pub digests: Vec<Digest>,

@@ -72,6 +72,7 @@ impl Display for Report {
                 writeln!(formatter, "{name:<22} {value}")?;
             }
         }
+        self.time_table.iter().try_for_each(|table| writeln!(formatter, "\n{table}"))?;
         for violation in &self.violations.examples {
             writeln!(formatter, "{:?}: {}", violation.promise, violation.message)?;
         }

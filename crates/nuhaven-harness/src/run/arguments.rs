@@ -73,14 +73,17 @@ pub struct RunArguments {
     /// Put the Byzantine nodes on this many hosts of their own, so that their traffic does not fill honest nodes' links
     #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Several hosts")]
     pub byzantine_hosts: usize,
+    /// The network's own round trips between equal sites whose indexes differ by 0, 1, and so on, for the time table's limit
+    #[arg(long, value_delimiter = ',', default_value = "0", value_name = "MS", help_heading = "Several hosts")]
+    pub site_round_trips_ms: Vec<u16>,
     /// Start of the schedule, whether or not the nodes are ready
     #[arg(long, value_parser = parse_seconds, value_name = "UNIX_TIME", help_heading = "Several hosts")]
     pub start_at: Option<Duration>,
     /// Write this host's summary and diagnostics for `merge`
     #[arg(long, value_name = "FILE", help_heading = "Several hosts")]
     pub summary: Option<PathBuf>,
-    /// Size of all hosts' summaries above which their latencies are rounded up in larger steps
-    #[arg(long, value_name = "MIB", default_value_t = 48, help_heading = "Several hosts")]
+    /// Size of all hosts' summaries above which their counters cover longer intervals, and latencies are rounded up in larger steps
+    #[arg(long, value_name = "MIB", default_value_t = 60, help_heading = "Several hosts")]
     pub max_summaries_mib: u16,
 }
 

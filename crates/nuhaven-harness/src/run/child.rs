@@ -86,7 +86,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let Some(&bytes_per_second) = disk_limits.get(&own_id.index()) else {
         return nuhaven_node::run_with(&config, hooks);
     };
-    tracing_subscriber::fmt().with_ansi(false).init();
+    nuhaven_node::install_logger(&config.log)?;
     let disk = DiskFileSystem::open(&config.data_directory)?.with_direct_writes(config.direct_writes)?;
     nuhaven_node::run_until(&config, hooks, SlowDisk::new(disk, bytes_per_second), std::future::pending())
 }

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use nuhaven_node::config::{LogConfig, LogFormat, LogLevel};
 use nuhaven_node::federation::{Federation, FederationSpec, NodeSpec};
 use nuhaven_node::files::read_roster;
 use nuhaven_proto::keys::AuthorityKey;
@@ -79,6 +80,10 @@ impl Deployment {
             spec.reserved_bytes_per_second = scenario.get_reserved_rate(node);
             spec.is_local = host_index == self.host_index;
             spec.config.direct_writes = arguments.direct_writes;
+            if scenario.is_honest(node) {
+                // The time table is read from this log.
+                spec.config.log = LogConfig { format: LogFormat::Json, level: LogLevel::Debug };
+            }
             let network = &mut spec.config.network;
             let uplink = scenario.get_link_speeds(node).map_or(0, |(_, uplink)| uplink);
             network.mtu = arguments.mtu;

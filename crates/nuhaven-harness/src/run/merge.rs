@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::summary_file::HostSummary;
 use crate::checker::Promise;
-use crate::report::{CounterMap, Group, Percentiles, Report};
+use crate::report::{CounterMap, Group, Percentiles, Report, TimeTable};
 use crate::scenario::Scenario;
 
 const MAX_LISTED_HOSTS: usize = 10;
@@ -87,7 +87,10 @@ pub(super) fn create_report(
 ) -> Report {
     let (mut summaries, mut figures, mut cpu_models) = (Vec::new(), Vec::new(), CounterMap::default());
     let (mut details, mut harness_micros, mut record_count) = (json!({}), 0, 0);
-    for HostSummary { mut summary, diagnostics, host_index, host_count, mtu, full_quorums, node_binary, .. } in hosts {
+    let mut host_times = Vec::new();
+    for host in hosts {
+        let HostSummary { mut summary, diagnostics, host_index, host_count, mtu, full_quorums, node_binary, .. } = host;
+        host_times.push((host_index, host.times));
         if let Some(error) = &diagnostics.error {
             summary.violations.add(Promise::Liveness, format_args!("host {host_index} failed: {error}"));
         }
@@ -125,7 +128,8 @@ pub(super) fn create_report(
     figures.truncate(MAX_LISTED_HOSTS);
     details["slowest_hosts"] = json!(figures);
 
-    let mut report = Report::with_lost_nodes(scenario, summaries, lost_nodes);
+    let time_table = TimeTable::new(scenario, &host_times, &summaries);
+    let mut report = Report { time_table, ..Report::with_lost_nodes(scenario, summaries, lost_nodes) };
     report.details.append(details.as_object_mut().expect("details is an object"));
     report
 }

@@ -5,8 +5,10 @@ mod bench_node;
 mod child;
 mod cpu_limit;
 mod deployment;
+mod host_times;
 mod injector;
 mod merge;
+mod node_log;
 mod phases;
 mod process;
 mod publisher;
@@ -39,7 +41,7 @@ use self::phases::Phases;
 use self::state::Host;
 use self::summary_file::{Diagnostics, HostSummary};
 use crate::checker::{Clocks, Promise, summarize_history};
-use crate::report::{CounterMap, Summary, to_milliseconds};
+use crate::report::{CounterMap, HostTimes, Summary, to_milliseconds};
 use crate::scenario::Scenario;
 
 const MAX_START_DELAY: Duration = Duration::from_secs(3600);
@@ -62,6 +64,7 @@ pub fn run_scenario(arguments: &RunArguments, is_json: bool) -> Result<ExitCode>
         host_count: deployment.hosts.len(),
         host_index: deployment.host_index,
         summary: Summary::new(&scenario),
+        times: HostTimes::default(),
         diagnostics: Diagnostics { error: Some("the harness was killed".into()), ..Diagnostics::default() },
     };
     // The first write detects an unwritable path before the run, and remains if the harness is killed.
@@ -131,7 +134,7 @@ fn run_host(
     let end = phases.end.unwrap_or_else(|| host.get_elapsed());
     sampler::report_exits(&host);
     let shutdown = process::kill_processes(host.nodes.iter().map(|node| &node.process));
-    (result.summary, result.diagnostics) = summarize_host(&host, phases, end);
+    (result.summary, result.times, result.diagnostics) = summarize_host(arguments, &host, phases, end);
     outcome.and(shutdown)
 }
 
@@ -141,7 +144,12 @@ fn raise_file_limit() -> Result<()> {
     Ok(())
 }
 
-fn summarize_host(host: &Host, phases: Phases, end: Duration) -> (Summary, Diagnostics) {
+fn summarize_host(
+    arguments: &RunArguments,
+    host: &Host,
+    phases: Phases,
+    end: Duration,
+) -> (Summary, HostTimes, Diagnostics) {
     let history = History {
         catalog: std::mem::take(&mut host.records.catalog.lock()),
         nodes: host.honest_nodes().map(|node| std::mem::take(&mut node.observation.lock().history)).collect(),
@@ -156,7 +164,8 @@ fn summarize_host(host: &Host, phases: Phases, end: Duration) -> (Summary, Diagn
     let mut summary = summarize_history(&host.scenario, &host.scenario.to_schedule(), &history, &clocks);
     summary.history_counters.merge(&host.client_counters.lock());
 
-    let Phases { sampler, mut diagnostics, startup_time, sampled_time, .. } = phases;
+    let Phases { sampler, mut diagnostics, startup_time, start_times, sampled_time, .. } = phases;
+    let times = host_times::collect_host_times(arguments, host, &history, &start_times, &sampler.in_schedule);
     let measurements = &mut summary.measurements;
     measurements.startup_ms = startup_time.map(to_milliseconds);
     measurements.timeline = sampler.timeline;
@@ -186,5 +195,5 @@ fn summarize_host(host: &Host, phases: Phases, end: Duration) -> (Summary, Diagn
     let tail_bytes = LOG_TAIL_BYTES / host.nodes.len().max(1);
     diagnostics.log_tails =
         host.nodes.iter().map(|node| (node.index, node.process.read_log_tail(tail_bytes))).collect();
-    (summary, diagnostics)
+    (summary, times.unwrap_or_default(), diagnostics)
 }

@@ -1,11 +1,11 @@
 //! The phases of a run: start-up, schedule, drain and verification. Each has a deadline.
 
-use std::{sync::Arc, time::Duration};
+use std::time::{Duration, UNIX_EPOCH};
+use std::{collections::HashMap, sync::Arc};
 
 use anyhow::{Result, bail};
 use futures_util::{FutureExt, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use nuhaven_client::types::NodeState;
 use rustix::process::Signal;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout, timeout_at};
 
@@ -13,7 +13,7 @@ use super::RunArguments;
 use super::child::{START_TIME_FILE, START_TIME_POLL_INTERVAL};
 use super::injector::FaultInjector;
 use super::process::kill_processes;
-use super::sampler::{MAX_CONCURRENT_REQUESTS, Sampler, report_exits};
+use super::sampler::{MAX_CONCURRENT_REQUESTS, Sampler, parse_metrics, report_exits};
 use super::state::{Host, Node};
 use super::summary_file::Diagnostics;
 use crate::checker::Promise;
@@ -39,10 +39,19 @@ pub(super) struct Phases<'a> {
     pub sampler: Sampler,
     pub diagnostics: Diagnostics,
     pub startup_time: Option<Duration>,
+    pub start_times: StartTimes,
     /// Length of the interval that the samples cover.
     pub sampled_time: Duration,
     /// When the subscribers stopped.
     pub end: Option<Duration>,
+}
+
+/// The part of the cold start that the nodes do not log, in Unix microseconds.
+#[derive(Default)]
+pub(super) struct StartTimes {
+    pub spawned_at: u64,
+    /// When each node was first seen to have as many sessions as a quorum needs.
+    pub sessions_at: HashMap<usize, u64>,
 }
 
 impl<'a> Phases<'a> {
@@ -55,6 +64,7 @@ impl<'a> Phases<'a> {
             sampler: Sampler::default(),
             diagnostics: Diagnostics::default(),
             startup_time: None,
+            start_times: StartTimes::default(),
             sampled_time: Duration::ZERO,
             end: None,
         }
@@ -135,6 +145,7 @@ impl<'a> Phases<'a> {
             tokio::task::yield_now().await;
         }
         let spawned_at = Instant::now();
+        self.start_times.spawned_at = UNIX_EPOCH.elapsed()?.as_micros() as u64;
         host.nodes.iter().try_for_each(|node| node.process.send_signal(Signal::CONT))?;
         let default_timeout = Duration::from_secs(30 + host.nodes.len() as u64 / 10);
         let startup_timeout = arguments.startup_timeout.unwrap_or(default_timeout);
@@ -145,14 +156,17 @@ impl<'a> Phases<'a> {
         let polling = async {
             while !unready.is_empty() && (arguments.start_at.is_some() || host.violations.lock().is_empty()) {
                 sleep(POLL_INTERVAL + Duration::from_micros(500) * unready.len() as u32).await;
-                let states = stream::iter(&unready).map(|node| async move { (*node, node.client.get_status().await) });
+                let states = stream::iter(&unready).map(|node| async move { (*node, node.client.get_metrics().await) });
                 let states: Vec<_> = states.buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await;
                 unready.clear();
-                for (node, status) in states {
-                    match status {
-                        Ok(status) if status.state == NodeState::Ready => self.progress.inc(1),
-                        _ => unready.push(node),
+                let polled_at = self.start_times.spawned_at + spawned_at.elapsed().as_micros() as u64;
+                for (node, metrics) in states {
+                    let (_, gauges) = parse_metrics(&metrics.unwrap_or_default());
+                    // A node needs no session with itself.
+                    if (1..=gauges.get("transport_sessions") + 1).contains(&gauges.get("sample_required_members")) {
+                        self.start_times.sessions_at.entry(node.index).or_insert(polled_at);
                     }
+                    if gauges.get("state_ready") == 1 { self.progress.inc(1) } else { unready.push(node) }
                 }
                 report_exits(host);
             }

@@ -13,6 +13,7 @@ use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal
 use walkdir::WalkDir;
 
 use super::cpu_limit::CpuLimiter;
+use super::node_log::STAGE_FIELD;
 
 const LOG_FILE: &str = "node.log";
 
@@ -142,9 +143,14 @@ impl NodeProcess {
         entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.blocks() * 512).sum()
     }
 
+    pub fn read_log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(self.get_path(LOG_FILE)).unwrap_or_default()).into_owned()
+    }
+
+    /// Omits the stages of sampled messages.
     pub fn read_log_tail(&self, max_bytes: usize) -> String {
-        let log = fs::read(self.get_path(LOG_FILE)).unwrap_or_default();
-        String::from_utf8_lossy(&log[log.len().saturating_sub(max_bytes)..]).trim().to_owned()
+        let log: String = self.read_log().split_inclusive('\n').filter(|line| !line.contains(STAGE_FIELD)).collect();
+        String::from_utf8_lossy(&log.as_bytes()[log.len().saturating_sub(max_bytes)..]).trim().to_owned()
     }
 
     pub fn get_path(&self, file_name: &str) -> PathBuf {

@@ -6,6 +6,7 @@ use futures_util::{StreamExt, stream};
 use nuhaven_client::{Start, StreamOptions, types::StreamLine};
 use nuhaven_oracle::Id;
 use procfs::{CurrentSI, KernelStats, process::Process};
+use rustix::time::{ClockId, clock_gettime};
 
 use super::state::{Host, Node};
 use super::udp_drops::UdpDrops;
@@ -23,6 +24,8 @@ pub(super) struct NodeSamples {
     pid: u32,
     last: CounterMap,
     pub totals: CounterMap,
+    /// The increase of each counter and the sum of each gauge, over the intervals that begin during the schedule.
+    pub in_schedule: CounterMap,
     max_rss_bytes: u64,
 }
 
@@ -34,6 +37,9 @@ pub(super) struct Sampler {
     pub timeline: Vec<ResourceSample>,
     /// For each interval, the increase of each counter, summed over honest nodes, and the sum of each gauge.
     pub intervals: Vec<CounterMap>,
+    /// The sum of the intervals that begin during the schedule.
+    pub in_schedule: CounterMap,
+    last_sample_at: Duration,
 }
 
 impl NodeSamples {
@@ -55,7 +61,10 @@ impl Sampler {
     /// Takes the baseline sample.
     pub async fn start(host: &Host) -> Self {
         Self::default().take_sample(host).await;
-        host.nodes.iter().for_each(|node| node.samples.lock().totals = CounterMap::default());
+        for node in &host.nodes {
+            let samples = &mut *node.samples.lock();
+            (samples.totals, samples.in_schedule) = Default::default();
+        }
         let mut sampler = Self::default();
         sampler.last_totals = read_host_counters(host, &mut sampler.udp_drops);
         sampler
@@ -64,7 +73,9 @@ impl Sampler {
     pub async fn take_sample(&mut self, host: &Host) {
         let at = host.get_elapsed();
         report_exits(host);
-        let readings = stream::iter(host.running_nodes()).map(sample_node).buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        let is_in_schedule = std::mem::replace(&mut self.last_sample_at, at) < host.scenario.duration;
+        let readings = stream::iter(host.running_nodes()).map(|node| sample_node(node, is_in_schedule));
+        let readings = readings.buffer_unordered(MAX_CONCURRENT_REQUESTS);
         let gauges: Vec<_> = readings.filter_map(std::future::ready).collect().await;
         observe_retention(host).await;
         let find_max_mb = |name| gauges.iter().map(|gauges| gauges.get(name).div_ceil(1_000_000)).max().unwrap_or(0);
@@ -76,6 +87,9 @@ impl Sampler {
         let mut interval = totals.subtract(&self.last_totals);
         gauges.iter().for_each(|gauges| interval.merge(gauges));
         interval.0.retain(|_, value| *value > 0);
+        if is_in_schedule {
+            self.in_schedule.merge(&interval);
+        }
         interval.add("at_ms", at.as_millis() as u64);
         self.intervals.push(interval);
         self.last_totals = totals;
@@ -113,12 +127,14 @@ async fn read_oldest_id(node: &Node) -> anyhow::Result<Option<Id>> {
 }
 
 /// Adds the increase of each counter to the node's totals, and returns its gauges.
-async fn sample_node(node: &Node) -> Option<CounterMap> {
+async fn sample_node(node: &Node, is_in_schedule: bool) -> Option<CounterMap> {
     let pid = node.process.get_pid()?;
     let (mut counters, mut gauges) = (CounterMap::default(), CounterMap::default());
     let process = Process::new(pid as i32).ok()?;
     let status = process.status().ok()?;
     counters.add("node_cpu_micros", read_cpu_micros(&process)?);
+    counters.add("node_uptime_micros", read_uptime_micros(&process)?);
+    counters.merge(&read_engine_times(&process).unwrap_or_default());
     gauges.add("rss_bytes", status.vmrss? << 10);
     gauges.add("directory_bytes", node.process.measure_disk_bytes());
     {
@@ -132,13 +148,21 @@ async fn sample_node(node: &Node) -> Option<CounterMap> {
         counters.merge(&node_counters);
         gauges.merge(&node_gauges);
         gauges.add("sampled_nodes", 1);
+        let max_queued_bytes = node_gauges.get("transport_pacing_bytes_per_second") / 20;
+        gauges.add("uplinks_over_50_ms", (node_gauges.get("transport_uplink_backlog_bytes") > max_queued_bytes).into());
+        counters.add("node_metrics_micros", read_uptime_micros(&process)?);
     }
 
     let samples = &mut *node.samples.lock();
     if samples.pid != pid {
         samples.last.0.retain(|name, _| name.starts_with("client_"));
     }
-    samples.totals.merge(&counters.subtract(&samples.last));
+    let increases = counters.subtract(&samples.last);
+    samples.totals.merge(&increases);
+    if is_in_schedule {
+        samples.in_schedule.merge(&increases);
+        samples.in_schedule.merge(&gauges);
+    }
     samples.pid = pid;
     samples.last.0.extend(counters.0);
     samples.max_rss_bytes = samples.max_rss_bytes.max(status.vmhwm? << 10);
@@ -181,6 +205,22 @@ fn read_host_counters(host: &Host, udp_drops: &mut UdpDrops) -> CounterMap {
 
 fn read_cpu_micros(process: &Process) -> Option<u64> {
     process.stat().ok().map(|stat| convert_ticks(stat.utime + stat.stime))
+}
+
+fn read_uptime_micros(process: &Process) -> Option<u64> {
+    let now = Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?;
+    (now.as_micros() as u64).checked_sub(convert_ticks(process.stat().ok()?.starttime))
+}
+
+/// Returns how long the node's engine thread has computed, and how long it has waited for a CPU.
+fn read_engine_times(process: &Process) -> Option<CounterMap> {
+    let mut threads = process.tasks().ok()?.flatten().filter_map(|task| Some((task.stat().ok()?, task)));
+    let (stat, task) = threads.find(|(stat, _)| stat.comm == "engine")?;
+    let mut counters = CounterMap::default();
+    counters.add("node_engine_user_micros", convert_ticks(stat.utime));
+    counters.add("node_engine_kernel_micros", convert_ticks(stat.stime));
+    counters.add("node_engine_runnable_micros", task.schedstat().map_or(0, |times| times.run_delay / 1000));
+    Some(counters)
 }
 
 pub(super) fn convert_ticks(ticks: u64) -> u64 {

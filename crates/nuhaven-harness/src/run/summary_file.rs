@@ -1,7 +1,7 @@
 //! The file in which a host saves its summary.
 //!
-//! It is one gzip stream: the line [`FORMAT_LINE`], one JSON line, and then one byte per group and publication, which
-//! encodes the delay on a logarithmic scale.
+//! It is one gzip stream: the line [`FORMAT_LINE`], one JSON line, and then one byte per sampled stage and per group and
+//! publication, which encodes the delay on a logarithmic scale.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -13,10 +13,10 @@ use flate2::{Compression, read::GzDecoder, write::GzEncoder};
 use nuhaven_client::types::Status;
 use serde::{Deserialize, Serialize};
 
-use crate::report::{CounterMap, Group, Summary};
+use crate::report::{CounterMap, Group, HostTimes, NODE_STAGE_COUNT, Summary};
 use crate::scenario::ScenarioArguments;
 
-const FORMAT_LINE: &[u8; 26] = b"nuhaven-harness summary 2\n";
+const FORMAT_LINE: &[u8; 26] = b"nuhaven-harness summary 3\n";
 
 /// The delay in milliseconds of each code: none, steps of 3% from 16 ms to 9 s, steps of 25% to 12 hours, and never.
 static DELAY_SCALE: LazyLock<[f32; 256]> = LazyLock::new(|| {
@@ -29,7 +29,7 @@ static DELAY_SCALE: LazyLock<[f32; 256]> = LazyLock::new(|| {
     scale
 });
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct HostSummary {
     pub arguments: ScenarioArguments,
     pub start_at: Option<Duration>,
@@ -39,10 +39,11 @@ pub(super) struct HostSummary {
     pub host_count: usize,
     pub host_index: usize,
     pub summary: Summary,
+    pub times: HostTimes,
     pub diagnostics: Diagnostics,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Diagnostics {
     /// Why the run ended early.
     pub error: Option<String>,
@@ -84,11 +85,11 @@ impl Diagnostics {
 }
 
 impl HostSummary {
-    /// Uses a coarser scale if the summaries of all hosts would otherwise exceed `max_total_mib`.
+    /// Joins sampling intervals, and then uses a coarser scale, if the summaries of all hosts would otherwise exceed `max_total_mib`.
     pub fn write_file(&self, path: &Path, max_total_mib: u16) -> Result<()> {
         let mut content = Vec::new();
-        for code_step in [1, 2, 4, 8] {
-            content = self.encode(code_step)?;
+        for (interval_count, code_step) in [(1, 1), (3, 1), (10, 1), (30, 2), (30, 4), (30, 8)] {
+            content = self.join_intervals(interval_count).encode(code_step)?;
             if content.len() <= (usize::from(max_total_mib) << 20) / self.host_count {
                 break;
             }
@@ -107,9 +108,13 @@ impl HostSummary {
         reader.read_line(&mut json)?;
         reader.read_to_end(&mut codes)?;
         let mut result: Self = serde_json::from_str(&json)?;
+        let stage_count = result.times.updates.len() * result.times.nodes.len() * NODE_STAGE_COUNT;
+        let (stage_codes, codes) = codes.split_at_checked(stage_count).context("the stage times are incomplete")?;
+        let decode_delays = |codes: &[u8]| codes.iter().map(|code| DELAY_SCALE[usize::from(*code)]).collect();
+        result.times.stage_ms = decode_delays(stage_codes);
         let publication_count = codes.len() / result.summary.delays.len();
         for (delays, codes) in result.summary.delays.iter_mut().zip(codes.chunks(publication_count.max(1))) {
-            *delays = codes.iter().map(|code| DELAY_SCALE[usize::from(*code)]).collect();
+            *delays = decode_delays(codes);
         }
         Ok(Some(result))
     }
@@ -121,16 +126,32 @@ impl HostSummary {
         format!("host {}: {unready_count} unready, {drop_count} UDP drops, {cpu_percent}% busy", self.host_index)
     }
 
+    /// Joins each `interval_count` sampling intervals.
+    fn join_intervals(&self, interval_count: usize) -> Self {
+        let sum_intervals = |intervals: &[CounterMap]| {
+            let mut sum = CounterMap::default();
+            intervals.iter().for_each(|interval| sum.merge(interval));
+            sum.0.extend(intervals.last().map(|last| ("at_ms".to_owned(), last.get("at_ms"))));
+            sum
+        };
+        let mut result = self.clone();
+        result.diagnostics.intervals = self.diagnostics.intervals.chunks(interval_count).map(sum_intervals).collect();
+        result
+    }
+
     /// Uses every `code_step`-th code. Rounding never lowers a latency.
     fn encode(&self, code_step: usize) -> Result<Vec<u8>> {
         let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
         encoder.write_all(&[FORMAT_LINE, &serde_json::to_vec(self)?[..], b"\n"].concat())?;
-        for (group, delays) in self.summary.delays.iter().enumerate() {
+        let groups = self.summary.delays.iter().enumerate().map(|(group, delays)| (Some(group), delays));
+        for (group, delays) in [(None, &self.times.stage_ms)].into_iter().chain(groups) {
             let encode_delay = |delay: &f32| match DELAY_SCALE.partition_point(|bound| bound < delay) {
                 code @ (0 | 255) => code as u8,
-                code if group == Group::LinkWait as usize => (code - 1) as u8,
+                code if group == Some(Group::LinkWait as usize) => (code - 1) as u8,
                 code => code.next_multiple_of(code_step).min(254) as u8,
             };
+            // Each part gets its own Huffman codes.
+            encoder.flush()?;
             encoder.write_all(&delays.iter().map(encode_delay).collect::<Vec<_>>())?;
         }
         Ok(encoder.finish()?)
@@ -159,6 +180,7 @@ mod tests {
             host_count: 250,
             host_index: 0,
             summary,
+            times: HostTimes::default(),
             diagnostics: Diagnostics::default(),
         };
         let file = tempfile::NamedTempFile::new().unwrap();

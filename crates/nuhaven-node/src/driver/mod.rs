@@ -147,6 +147,11 @@ impl Handle {
         self.shared.report_storage_failure(message);
     }
 
+    /// Returns the total time that the disk thread has spent writing and syncing batches.
+    pub fn get_commit_micros(&self) -> u64 {
+        self.shared.commit_micros.load(Ordering::Relaxed)
+    }
+
     pub fn get_storage_error(&self) -> Option<&str> {
         self.shared.storage_failure.get().map(|failure| failure.message.as_str())
     }
@@ -182,6 +187,7 @@ pub fn start(
     let shared = Arc::new(Shared {
         waker: Waker::new()?,
         durable_batch: AtomicU64::new(0),
+        commit_micros: AtomicU64::new(0),
         is_stopping: AtomicBool::new(false),
         storage_failure: OnceLock::new(),
         send_error: parking_lot::Mutex::new(protocol.engine().get_send_error()),
@@ -219,6 +225,7 @@ pub fn start(
 struct Shared {
     waker: Waker,
     durable_batch: AtomicU64,
+    commit_micros: AtomicU64,
     is_stopping: AtomicBool,
     storage_failure: OnceLock<StorageFailure>,
     send_error: parking_lot::Mutex<Option<PublishError>>,
@@ -266,7 +273,9 @@ fn flush_log(mut flusher: Flusher, shared: &Shared, engine_thread: &Thread, cloc
     while flusher.wait_for_batch(MAINTENANCE_INTERVAL) && shared.storage_failure.get().is_none() {
         record_progress();
         flusher.advance_clock(clock.now());
+        let commit_start = Instant::now();
         let batch = flusher.flush_batches()?;
+        shared.commit_micros.fetch_add(commit_start.elapsed().as_micros() as u64, Ordering::Relaxed);
         if shared.durable_batch.fetch_max(batch, Ordering::AcqRel) < batch {
             engine_thread.unpark();
             shared.waker.wake();
