@@ -35,6 +35,8 @@ pub struct EventLoop {
     read_interval: ReadInterval,
     allocator: AllocatorSwitch,
     problem_log: ProblemLog,
+    /// The snapshot may be ahead of it, because a status request refreshes that.
+    logged_state: NodeState,
     next_heartbeat_refresh: Duration,
     /// Set at the end of the recovery.
     fence_deadline: Option<Duration>,
@@ -87,6 +89,7 @@ impl EventLoop {
             read_interval: ReadInterval::default(),
             allocator: AllocatorSwitch::default(),
             problem_log: ProblemLog::default(),
+            logged_state: NodeState::Recovering,
             next_heartbeat_refresh: Duration::ZERO,
             fence_deadline: None,
         }
@@ -239,7 +242,8 @@ impl EventLoop {
     }
 
     fn refresh_heartbeat(&mut self) {
-        let (state, previous) = (self.get_state(), self.shared.health.lock().snapshot.heartbeat.state);
+        let state = self.get_state();
+        let previous = std::mem::replace(&mut self.logged_state, state);
         self.endpoint.set_accepts_invitations(state != NodeState::Ready);
         match state {
             _ if state == previous && self.now.monotonic < self.next_heartbeat_refresh => return,
