@@ -2,3 +2,108 @@
 
 **Question.** With 3,000 real processes at 2,000 updates/s under the brief's mix, are the machines busy, is it the tail, or do they wait for each other?
 One machine cannot answer it: 3,000 processes need about 600 cores. The scale model has shallower trees, fewer senders and a sixth of the hosts, so it has less of a tail.
+
+**Answer.** They are busy. The hosts had no idle CPU from the first seconds, and the network collapsed at 2,000 updates/s. It did not hold 500/s either, so no rate that holds is known for this mix.
+
+## Full size, with relay trees
+
+One run per column, of the engine of 0.7.0. [harness.md](../docs/harness.md#time-table) defines the rows.
+
+- **Hosts.** 500 virtual four-core AMD EPYC hosts, the most that were available, not all with AVX-512. A fixed computation took 2.3 to 7.7 s, and 2.7 s at the median; the slowest 15 were left out beforehand.
+  403 ran six honest nodes or five, and 82 ran the 600 attackers.
+- **Network.** Three sites with round trips of 20, 90 and 160 ms, 0.5% loss, MTU 60,000, and pacing at 200 Mbit/s. Packets cross user-space tunnels, which use the hosts' cores.
+
+```sh
+nuhaven-harness run --nodes 3000 --byzantine 0.2 --behavior drop,delay,equivocate,withhold,lie --byzantine-hosts 82 \
+  --rate 2000 --duration 60 --vote-interval-ms 250 --batch-interval-ms 40 --mtu 60000 --link-mbit 200 --node-binary ./nuhaven \
+  --site-round-trips-ms 20,90,160 --verify-timeout 0 --hosts-file hosts.txt --host-index "$INDEX" --start-at "$START" --summary "$INDEX.gz"
+```
+
+The load began 40 s after the processes. The second run had `--rate 500 --duration 24 --drain-timeout 6 --vote-interval-ms 300` and began after 35 s. The first run's summaries were copied off the hosts during its first 19 s.
+
+| | 2,000/s | 500/s |
+|---|---|---|
+| Elapsed | Unfinished after 70 s | Unfinished after 30 s |
+| Limit: the schedule, plus 0.25 s for a direct transfer and three immediate vote rounds | 60.25 s | 24.25 s |
+| Time that the payloads fill a downlink | 21.2 s | 2.2 s |
+| Cores that six nodes need at the floor of 54 µs per delivery, of 4 | 0.65 | 0.16 |
+| Updates at every honest node | 45 of 120,784 | 1,932 of about 12,000 |
+| Violations | Totality and liveness | Totality and liveness |
+
+| Phase, s: 50% of the nodes, 90%, last | 2,000/s | 500/s |
+|---|---|---|
+| Sessions with a quorum | 1.1, 1.3, 1.8 | 0.7, 0.9, 2.1 |
+| Recovered | 3.4, 7.1, 8.8 | 3.5, 6.7, 9.4 |
+| Ready; only the last is known | 13.8 | 14.5 |
+| Fence | 35, 54, 75 | 35, 55, never (1.2%) |
+| Drain | Never | Never |
+
+| Path of the typical update, s: 50% of the nodes, 90%, last | 2,000/s, 107 updates | Reached | 500/s, 56 updates | Reached |
+|---|---|---|---|---|
+| Signed | 0.12; slowest 1% 5.3 | | 0.05; slowest 1% 4.9 | |
+| Payload held | 11.5, 28.1, never | 92% | 1.4, 2.7, never | 91% |
+| Echo | 16.7, 35.1, never | 86% | 1.8, 3.9, never | 87% |
+| Ready | Never | 42% | 4.4, 5.7, never | 82% |
+| Commit | Never | 23% | 6.0, 7.5, never | 80% |
+| Delivered | Never | 16% | 7.1, 8.0, never | 79% |
+| Client | Never | 16% | 7.1, 8.0, never | 79% |
+
+In both runs, the slowest 1% of the updates never reached half of the nodes. The path has only updates that a node logged as held: at 2,000/s, about a ninth of those scheduled.
+
+| Share of the time, %: first 90% of the nodes / last 10% | 2,000/s | 500/s |
+|---|---|---|
+| Engine thread computing, user | 23 / 20 | 20 / 19 |
+| Engine thread computing, kernel | 7 / 7 | 6 / 6 |
+| **Engine thread waiting for a CPU** | **61 / 67** | **52 / 64** |
+| Engine thread waiting for input or its next batch | 10 / 6 | 22 / 11 |
+| Other threads computing | 1 / 1 | 2 / 2 |
+| Disk writing and syncing | 8 / 5 | 20 / 16 |
+| Uplink sending | 27 / 15 | 30 / 15 |
+| Uplink backlog over 50 ms, probably for lack of CPU | 83 / 80 | 17 / 32 |
+| Following without voting | 1 / 15 | 2 / 25 |
+| Host: nodes | 45 / 42 | 41 / 40 |
+| Host: tunnels and interrupts | 35 / 38 | 36 / 38 |
+| Host: stolen | 18 / 19 | 15 / 19 |
+| Host: idle | 1 / 1 | 7 / 3 |
+
+| An update waits for, mean s: first 90% of the nodes / last 10% | 2,000/s | 500/s |
+|---|---|---|
+| Its payload | 14.9 / 22.5 | 3.1 / 4.0 |
+| Links and earlier updates | 6.4 / 9.2 | 0.5 / 2.0 |
+| Echoes | 17.6 / 15.4 | 1.9 / 1.6 |
+| Readies | 7.5 / 4.5 | 1.3 / 1.1 |
+| Commits | 3.5 / 1.3 | 0.9 / 0.5 |
+| The sync and the stream | 0.04 / 0.04 | 0.06 / 0.18 |
+
+**Why the last were last.** At 500/s, a slower host explains the last node of 57% of the updates, more work 4%, and waiting for others 39%. Three nodes of one host, with 26% stolen time, were last for 38%.
+They lost their time waiting for payloads. At 2,000/s no node stands out, because all were starved. No fault was injected.
+
+### What each node sent and did, per second
+
+| Second of the run at 2,000/s | 1 | 3 | 6 | 12 | 30 | 60 |
+|---|---|---|---|---|---|---|
+| Idle CPU of the hosts, % | 10 | 3 | 1 | 1 | 1 | 1 |
+| Vote packets | 3,161 | 1,678 | 1,496 | 1,353 | 1,128 | 1,533 |
+| Push packets | 3,181 | 1,368 | 990 | 906 | 768 | 1,386 |
+| Control packets | 803 | 1,673 | 1,696 | 1,836 | 1,800 | 1,787 |
+| Control KB | 125 | 227 | 720 | 1,331 | 1,708 | 1,116 |
+| Queried slots | 0 | 1,025 | 3,502 | 6,911 | 9,110 | 6,010 |
+| Probes | 65 | 93 | 174 | 299 | 444 | 450 |
+| Fence requests | 422 | 401 | 266 | 202 | 48 | 25 |
+| Handshakes | 33 | 67 | 86 | 109 | 159 | 121 |
+| Useful pushes received / duplicates | 1,916 / 249 | 907 / 220 | 619 / 274 | 383 / 358 | 189 / 380 | 195 / 804 |
+
+### What to speed up first
+
+1. **Packets per node.** A node gets 0.3 core, and its packets cost the host almost as much again outside the node. It sent about 5,000 per second at either rate, a third of them control packets.
+2. **Work that overload adds.** Queries, probes and handshakes grew while deliveries fell, and only 1% of the nodes stopped voting. A node completed 8,900 handshakes under load, three per member.
+3. **The cold start.** Fences are spread over 20 ms per member, so they miss the target of 30 s, and about 40% of them ran under load. Each one opens sessions with all members.
+
+### Wrong guesses
+
+- **That the scale model has the load of the full size.** Attack traffic is per attacker, so 600 attackers send six times as much as 102. At 500/s, two thirds of the deliveries were of Byzantine messages.
+- **That a quarter of the rate would be a quarter of the load.** Votes, control packets and attacks hardly depend on the rate.
+- **That 40 s suffice for the start.** Wait for the fences, or the run measures both at once.
+- **That a node logs each change of its state.** A status request could hide one, so 14 to 20% of the times of readiness are missing. That is fixed.
+
+On 30 nodes with spare CPU and a vote interval of 300 ms, the three vote rounds took 347, 310 and 307 ms: one interval each, whatever the round trip. Three intervals are therefore the least that shared hosts can show.
