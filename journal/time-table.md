@@ -99,6 +99,16 @@ They lost their time waiting for payloads. At 2,000/s no node stands out, becaus
 2. **Work that overload adds.** Queries, probes and handshakes grew while deliveries fell, and only 1% of the nodes stopped voting. A node completed 8,900 handshakes under load, three per member.
 3. **The cold start.** Fences are spread over 20 ms per member, so they miss the target of 30 s, and about 40% of them ran under load. Each one opens sessions with all members.
 
+### Changes that followed
+
+- **Fences now start within 18 s**, which changes nothing up to 900 members. With the measured recovery, the last would end after about 29 s. **This has not run at full size.**
+  A cold start of 40 and 140 local nodes took 0.15 and 0.25 s of CPU per node, or 1 ms per member, so 3,000 members should need about 17% of a core for those 18 s.
+- **Rejected: spacing probes and queries by the queue delay that a node already measures.** That delay counts once three quarters of the replies take 2 s. In the collapse, the median node reported
+  a lag of 0.5 s, so the rule would not have applied. The repeated handshakes come from the slow tenth of the hosts or from a node's own queue, probably; they were not traced.
+- **No reproduction on one machine yet.** `simulate --nodes 96 --full-quorums --network wan --rate 400 --duration 12` with the same attackers and `--cpu-share 0.02` raises probes 3 times and queried slots 95 times over
+  `--cpu-share 1`, but handshakes by only 9%. It has no queues in the hosts' network.
+- **Open: the pacer limits a starved node.** Uplink backlogs reached 3 to 4 MB while the uplink was 27% used. The pacer keeps 80 ms of credit, and the engine thread probably runs less often than that.
+
 ### Wrong guesses
 
 - **That the scale model has the load of the full size.** Attack traffic is per attacker, so 600 attackers send six times as much as 102. At 500/s, two thirds of the deliveries were of Byzantine messages.

@@ -135,7 +135,7 @@ impl EventLoop {
     }
 
     /// Clients expect that a node which was ready signs their updates even if it is cut off next, and that takes a fence.
-    /// The wait is bounded, because a node delivers without one, and a large federation spreads its fences over a minute.
+    /// The wait is bounded, because a node delivers without one, and a large federation spreads its fences over 18 s.
     fn is_awaiting_fence(&mut self) -> bool {
         let deadline = *self.fence_deadline.get_or_insert(self.now.monotonic + STALL_TIMEOUT);
         self.now.monotonic < deadline && !self.engine().is_history_known() && self.engine().get_send_error().is_none()

@@ -23,6 +23,8 @@ use crate::types::{MessageId, MessageRef, Seq, Slot};
 /// Without a publish, a node fences after a random part of this time per member. In a cold start, every node then gets 50
 /// requests per second.
 const START_DELAY_PER_MEMBER: Duration = Duration::from_millis(20);
+/// Above 900 members the rate of requests rises instead. A recovery takes up to 10 s, and a cold start should end within 30 s.
+const MAX_START_DELAY: Duration = Duration::from_secs(18);
 /// A sender gives up its updates after this much voting time in which they depend on a message that cannot spread.
 const ABANDON_TIMEOUT: Duration = Duration::from_mins(10);
 
@@ -76,7 +78,7 @@ impl Publisher {
             return;
         }
         if let Phase::Starting { start_at } = &mut self.phase {
-            let max_delay = START_DELAY_PER_MEMBER * context.limits.member_count as u32;
+            let max_delay = MAX_START_DELAY.min(START_DELAY_PER_MEMBER * context.limits.member_count as u32);
             let is_due = now >= *start_at.get_or_insert_with(|| now + max_delay.mul_f64(context.rng.random()));
             if !is_due && !self.is_fence_requested && self.outbox.iter().next().is_none() {
                 return;
