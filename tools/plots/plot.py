@@ -44,6 +44,24 @@ def draw_latency_distribution(axes: Axes, paths: list[Path]) -> None:
     axes.set_xlim(left=0)
 
 
+def draw_waits(axes: Axes, paths: list[Path]) -> None:
+    """Draws one bar per report that has a time table, for the first 90% of the nodes."""
+    tables = {
+        path.stem.removeprefix("latency-"): report["time_table"]
+        for path in paths
+        for report in read_reports(path)
+        if "time_table" in report
+    }
+    starts_ms = [0.0] * len(tables)
+    for waits in zip(*(table["waits"] for table in tables.values()), strict=True):
+        widths_ms = [wait["first_90_percent"] or 0.0 for wait in waits]
+        axes.barh(list(tables), widths_ms, left=starts_ms, label=waits[0]["name"])
+        starts_ms = [start + width for start, width in zip(starts_ms, widths_ms, strict=True)]
+    # The legend takes the right third.
+    axes.set(xlabel="Mean time that an update waits for (ms)", xlim=(0, 1.5 * max(starts_ms, default=1)))
+    axes.invert_yaxis()
+
+
 def draw_by_node_count(field: str, y_label: str, axes: Axes, paths: list[Path]) -> None:
     """Draws `field` of every run as a point, and a line through each system's medians."""
     series: dict[str, dict[int, list[float]]] = {}
@@ -63,6 +81,7 @@ draw_highest_rate = partial(draw_by_node_count, "highest_rate", "Highest rate wi
 # Each figure's name, the pattern of its input files, and its function.
 FIGURES: list[tuple[str, str, Callable[[Axes, list[Path]], None]]] = [
     ("latency-distribution", "latency-*.json", draw_latency_distribution),
+    ("waits", "latency-*.json", draw_waits),
     ("cost-by-node-count", "node-count.jsonl", draw_cpu),
     ("peers-cpu", "peers-cpu.jsonl", draw_cpu),
     ("peers-rate", "peers-rate.jsonl", draw_highest_rate),
