@@ -110,7 +110,11 @@ impl Client {
     }
 }
 
-async fn open_stream(client: &Client, request: RequestBuilder, options: &StreamOptions) -> Result<DeliveryStream> {
+pub(crate) async fn open_stream(
+    client: &Client,
+    request: RequestBuilder,
+    options: &StreamOptions,
+) -> Result<DeliveryStream> {
     let &StreamOptions { payload, header, limit, silence_timeout, .. } = options;
     let request = request.query(&[("payload", payload), ("header", header)]).query(&[("limit", limit)]);
     let (http, request) = request.header(END_LINE_HEADER, "true").header(ACCEPT, END_LINE_MEDIA_TYPE).build_split();
@@ -150,7 +154,7 @@ async fn wait_for_upload_timeout(client: &Client, body_size: usize, silence_time
 
 /// The lines of one response. Both read methods are cancel-safe.
 pub struct DeliveryStream {
-    response: Response,
+    pub(crate) response: Response,
     /// The node has announced an empty last line. A proxy can make a truncated body look complete.
     is_end_line_pending: bool,
     lines: LineSplitter,

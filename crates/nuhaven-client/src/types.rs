@@ -25,6 +25,8 @@ pub const CURSOR_HEADER: &str = "nuhaven-cursor";
 pub const END_CURSOR_HEADER: &str = "nuhaven-end-cursor";
 /// In a request for a stream, asks for an empty line at its end. In the response, announces that line.
 pub const END_LINE_HEADER: &str = "nuhaven-end-line";
+/// Marks a provisional response whose entries of the current state may be absent or outdated.
+pub const INCOMPLETE_HEADER: &str = "nuhaven-incomplete";
 /// Has the same meaning in `Accept` and `Content-Type`, which even a proxy that drops unknown headers forwards.
 pub const END_LINE_MEDIA_TYPE: &str = "application/x-ndjson; end-line=true";
 /// How long a stream without `follow` waits for a repair, or for the messages of its checkpoint. It sends no heartbeats.
@@ -173,6 +175,9 @@ pub struct Delivery {
     /// Set if a release up to 0.6.0 signed the message, and this node lacked the history that may hold another copy of it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub possible_duplicate: bool,
+    /// Set if a stream that follows the current state sends the record only because the entry that it replaces has matched.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub leaves_filter: bool,
     /// The cited ids that this node could not check. They are the sender's claim, and may name any message or none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unverified_links: Vec<String>,

@@ -4,6 +4,7 @@
 
 pub mod cap;
 mod extent;
+pub mod feed;
 mod map;
 mod text;
 

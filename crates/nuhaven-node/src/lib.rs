@@ -9,6 +9,7 @@ pub mod atomic_file;
 pub mod config;
 mod config_check;
 mod console;
+mod current_state;
 mod disk_space;
 mod driver;
 pub mod federation;

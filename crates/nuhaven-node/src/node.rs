@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::api::{self, Tokens};
 use crate::config::Config;
 use crate::config_check::IMPLICIT_TOKENS_WARNING;
+use crate::current_state::StateService;
 use crate::disk_space::{DiskMonitor, SizeLimit};
 use crate::driver::{self, Clock};
 use crate::files::{check_token_marker, claim_data_directory, read_key, read_roster, write_token_marker};
@@ -23,9 +24,9 @@ use crate::reload::Reloader;
 use crate::roster_backup::RosterBackup;
 use crate::server::{self, Server};
 
-/// Every file operation may hang, so the roster backup, the disk monitor and a reload have one more thread each, and work
+/// Every file operation may hang, so the roster backup, the disk monitor, the current state and a reload have one more thread each, and work
 /// that needs no file has another. All but the first start on demand.
-const MAX_REPLAY_THREADS: usize = driver::LOG_READ_THREAD_COUNT + 4;
+const MAX_REPLAY_THREADS: usize = driver::LOG_READ_THREAD_COUNT + 5;
 
 /// What a test driver may substitute.
 pub struct Hooks {
@@ -131,6 +132,8 @@ pub fn run_until(
     claim_data_directory(&config.data_directory, engine.member_id())?;
     let import = Import::start(&config.data_directory, log_state, &mut engine)?;
     let member_id = engine.member_id();
+    let state_service = StateService::new(&reader, &mut engine, clock);
+    let state = state_service.state.clone();
     let endpoint = Endpoint::new(socket, &key, member_id, roster.clone(), config.to_transport_config())?;
     // `spawn_blocking` panics if the pool has no thread and the system refuses a new one.
     runtime.spawn_blocking(|| ());
@@ -145,6 +148,7 @@ pub fn run_until(
         handle.report_storage_failure(format!("cannot remove the imported outbox directory: {error}"));
     }
     runtime.spawn(roster_backup.write_changes(handle.clone(), configured_roster));
+    runtime.spawn(state_service.run_jobs(handle.clone()));
     runtime.spawn(disk.clone().report_space(handle.clone()));
     let reloader = Reloader {
         config: stated_config,
@@ -153,7 +157,8 @@ pub fn run_until(
         handle: handle.clone(),
     };
     runtime.spawn(reloader.handle_signals(hangup));
-    let router = api::create_router(member_id, handle.clone(), reader.clone(), tokens, disk, &server);
+    let router =
+        api::create_router(member_id, handle.clone(), (reader.clone(), state.clone()), clock, tokens, disk, &server);
     let end_waits = async || drop(handle.call(|event_loop| event_loop.limit_publish_timeouts(Duration::ZERO)).await);
     let serve = server.serve(router, end_waits, async {
         tokio::select! {
@@ -169,6 +174,11 @@ pub fn run_until(
     reader.cancel_read_retries();
     drop(runtime);
     threads.stop()?;
+    if handle.get_storage_error().is_none()
+        && let Err(error) = state.sync_files()
+    {
+        tracing::warn!(%error, "cannot sync the current state; the next start reads its last records again");
+    }
     tracing::info!("node stopped");
     result
 }

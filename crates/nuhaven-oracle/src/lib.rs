@@ -10,6 +10,7 @@ mod reachability;
 mod record;
 mod rules;
 mod schedule;
+mod state;
 #[cfg(test)]
 mod tests;
 mod violations;
@@ -22,6 +23,7 @@ pub use reachability::{Outage, Reachability};
 pub use record::{RecordParser, read_record};
 pub use rules::{Recovery, Verdict, check_history};
 pub use schedule::{Event, Roster, Schedule, Update, get_quorum};
+pub use state::{SubjectUpdate, find_state_prefix};
 pub use violations::{Promise, Violation, Violations};
 
 /// Time within which a reachable node must deliver what another honest node has delivered.

@@ -26,6 +26,11 @@ pub trait History {
     /// index is pruned or inside a gap.
     fn poll_recorded_id(&mut self, asking_sender: MemberId, update: MessageRef) -> Poll<Option<MessageId>>;
 
+    /// See [`Storage::contains_state_entry`].
+    fn contains_state_entry(&mut self, _update: MessageRef) -> bool {
+        false
+    }
+
     /// Returns the header of a stored message, or `None` if it is damaged. A failed read is repeated.
     fn poll_header(&mut self, reference: MessageRef) -> Poll<Option<Header>>;
 
@@ -132,6 +137,10 @@ impl History for LogHistory<'_> {
 
     fn poll_recorded_id(&mut self, asking_sender: MemberId, update: MessageRef) -> Poll<Option<MessageId>> {
         self.poll_reference(asking_sender, Lookup::Update(update)).map(|reference| Some(reference?.id))
+    }
+
+    fn contains_state_entry(&mut self, update: MessageRef) -> bool {
+        self.storage.contains_state_entry(update)
     }
 
     fn is_pruned(&mut self, slot: Slot) -> bool {

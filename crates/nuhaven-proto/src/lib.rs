@@ -6,6 +6,7 @@
 mod broadcast;
 pub mod config;
 mod cpu_features;
+pub mod current_state;
 mod durability;
 pub mod engine;
 mod fence;

@@ -77,6 +77,11 @@ pub trait Storage: Send {
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;
 
+    /// Returns whether the current state has `update` from a record of this log, which may be pruned. It reads no file.
+    fn contains_state_entry(&mut self, _update: MessageRef) -> bool {
+        false
+    }
+
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;
 

@@ -111,6 +111,12 @@ pub enum ReadError {
     Pruned { oldest_cursor: Cursor },
     #[error("message {} is damaged on disk and is being fetched from peers; retry", .0.id)]
     Damaged(MessageRef),
+    #[error("an entry of the current state was replaced or found damaged while the response was being read; retry")]
+    EntryChanged,
+    #[error(
+        "the node no longer knows which entries the records after this cursor replace; read the current state again"
+    )]
+    StateOutdated,
     #[error(transparent)]
     Store(#[from] StoreError),
 }

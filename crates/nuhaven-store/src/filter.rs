@@ -30,6 +30,12 @@ impl Filter {
         self.since_micros.is_some() || self.until_micros.is_some()
     }
 
+    /// Returns whether an update can replace a matching entry of the current state without matching, apart from its time.
+    pub fn can_lose_entries(&self) -> bool {
+        let AttributeFilter { min_priority, bbox, near, .. } = self.attributes;
+        !self.content_types.is_empty() || !min_priority.is_routine() || bbox.is_some() || near.is_some()
+    }
+
     pub fn matches_timestamp(&self, header: &Header) -> bool {
         self.since_micros.is_none_or(|since| header.timestamp_micros() >= since)
             && self.until_micros.is_none_or(|until| header.timestamp_micros() < until)

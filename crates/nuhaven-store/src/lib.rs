@@ -3,8 +3,10 @@
 //! [`open`] returns three handles to one store:
 //!
 //! - the [`Writer`] queues records on the engine thread and answers the engine's reads;
-//! - the [`Flusher`] is the only one that changes files: it writes, syncs, indexes, prunes and scrubs;
+//! - the [`Flusher`] is the only one that changes the log's files: it writes, syncs, indexes, prunes and scrubs;
 //! - the [`Reader`] serves the durable delivery log to any number of threads, and runs the writer's queued lookups.
+//!
+//! A [`CurrentState`] follows the reader, and keeps the latest update of each sender and subject in files of its own.
 //!
 //! The crate starts no thread and reads no clock, and its behavior depends only on its inputs. `docs/storage.md`
 //! describes the files and the recovery rules.
@@ -13,6 +15,7 @@ mod api;
 mod blob;
 mod block;
 mod checkpoint;
+mod current;
 mod cursor;
 mod entry;
 mod file_system;
@@ -49,6 +52,7 @@ use std::sync::Arc;
 use nuhaven_proto::storage::Recovered;
 
 pub use api::*;
+pub use current::{CurrentState, EngineStateStore, SelectedEntry, StateSelection};
 pub use cursor::Cursor;
 #[cfg(feature = "simulation")]
 pub use file_system::memory::{MemoryFileSystem, StringPool};

@@ -42,6 +42,12 @@ impl Reader {
         self.shared.state.read().get_oldest_cursor()
     }
 
+    /// Returns whether any entry is pruned or a gap. It reads no file.
+    pub fn lacks_history(&self) -> bool {
+        let state = self.shared.state.read();
+        state.positions().start > 0 || state.log.gap_floors.last_slots().next().is_some()
+    }
+
     /// The cursor after the last durable entry.
     pub fn get_end_cursor(&self) -> Cursor {
         self.get_cursor(u64::MAX)

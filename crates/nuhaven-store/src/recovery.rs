@@ -115,6 +115,7 @@ pub fn recover_log(
                 file_system.truncate_file(file, expected)?;
                 file_system.sync_file(file)?;
             }
+            (FileId::State(_), _) => {}
             (FileId::Patches(_), _) if expected_sizes.keys().any(|patched| patched.get_patch_file() == file) => {}
             // A date is a valid snapshot number. The next snapshot is always removed, because a crash can tear its frame.
             (FileId::Snapshot(number), None)

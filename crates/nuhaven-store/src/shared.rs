@@ -49,6 +49,8 @@ pub struct Shared {
     pub sync_count: AtomicU64,
     pub written_bytes: AtomicU64,
     pub followers: TrackedLock<Mutex<Followers>>,
+    /// Empty unless the store has a [`crate::CurrentState`]. Nobody holds its lock during a file operation.
+    pub current_table: RwLock<crate::current::Table>,
 }
 
 fn check_stored_message(
@@ -147,6 +149,7 @@ impl Shared {
             sync_count: 0.into(),
             written_bytes: 0.into(),
             followers: TrackedLock::default(),
+            current_table: RwLock::default(),
         }
     }
 

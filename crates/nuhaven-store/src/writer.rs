@@ -435,6 +435,10 @@ impl Storage for Writer {
         self.list_pending_gaps(slot).map(|gap| gap.last.index() + 1).fold(durable_floor, u32::max)
     }
 
+    fn contains_state_entry(&mut self, update: MessageRef) -> bool {
+        self.shared.current_table.read().find_entry(update).is_some_and(|entry| !entry.is_fetched)
+    }
+
     fn mark_unrepairable(&mut self, reference: MessageRef) {
         let mut damage = self.shared.damage.lock();
         if damage.messages.contains_key(&reference) {

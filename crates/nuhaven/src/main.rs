@@ -17,6 +17,7 @@ mod roster;
 mod selection;
 mod senders;
 mod signals;
+mod state;
 mod subscribe;
 mod testnet;
 mod verify;
@@ -53,6 +54,8 @@ enum Command {
     Publish(publish::Arguments),
     /// Print deliveries in causal order, from the oldest retained one, until Ctrl-C.
     Subscribe(subscribe::Arguments),
+    /// Print the latest update of each sender and subject, unless it is cancelled or expired.
+    State(state::Arguments),
     /// Print one delivered message.
     Get(inspect::GetArguments),
     /// Print the newest deliveries, or an older page of them.
@@ -100,6 +103,7 @@ fn main() -> ExitCode {
         Command::Storage(StorageCommand::Verify(arguments)) => operate::verify_storage(arguments, json),
         Command::Publish(arguments) => block_on(publish::run(arguments, json)),
         Command::Subscribe(arguments) => block_on(subscribe::run(arguments, json)),
+        Command::State(arguments) => block_on(state::print_state(arguments, json)),
         Command::Get(arguments) => block_on(inspect::print_message(arguments, json)),
         Command::History(arguments) => block_on(history::print_history(arguments, json)),
         Command::Replies(arguments) => block_on(history::print_replies(arguments, json)),

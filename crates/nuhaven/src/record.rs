@@ -79,6 +79,7 @@ fn format_delivery(delivery: &Delivery) -> Result<String> {
             .then(|| "  possible duplicate: an earlier release may have signed it twice".to_owned()),
     );
     lines.extend(delivery.late.then(|| "  late: delivered after newer messages of this sender".to_owned()));
+    lines.extend(delivery.leaves_filter.then(|| "  leaves filter: it replaces an entry that has matched".to_owned()));
     let text = lines.iter().map(|line| escape_line(line)).collect::<Vec<_>>().join("\n");
     Ok(text + &format_payload(delivery.payload.as_deref(), content_type, &delivery.attributes)?)
 }

@@ -248,6 +248,12 @@ fn print_summary(federation: &Federation, manifest_file: &Path, processes: &[Nod
   curl {api}/v1/messages -H 'Content-Type: text/plain' --data-binary 'Shelter 4 is full' \\
     -H 'Authorization: Bearer {token}'
 
+To see what is closed near you now:
+
+  echo 'Bridge 2 is closed' | {program} publish --config {first_config} --subject bridge/2 --bbox 151.20,-33.86,151.22,-33.84
+  {program} state --config {last_config} --near -33.87,151.21,30000
+  curl -u :{token} {api}/v1/feeds/current.geojson
+
 Console: {api}/#token={token}
 Press Ctrl-C to stop all nodes."
     ))

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use axum::http::{HeaderMap, Method, header};
+use axum::extract::Request;
+use axum::http::{Method, header};
 use axum::{Extension, Json};
 use nuhaven_client::types::{Scope, TokenScopes};
 use nuhaven_proto::types::KeyHash;
@@ -97,11 +98,10 @@ impl Tokens {
         old_tokens.iter().map(|token| token.index).collect()
     }
 
-    pub fn authenticate(&self, headers: &HeaderMap) -> ApiResult<Arc<Token>> {
-        let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let (_, secret) = value
-            .and_then(|value| value.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+    pub fn authenticate(&self, request: &Request) -> ApiResult<Arc<Token>> {
+        let password = accepts_password(request).then(|| decode_password(request)).flatten();
+        let secret = get_credentials(request, "bearer")
+            .or(password.as_deref())
             .ok_or_else(|| ApiError::new(401, "missing_token", "send the header `Authorization: Bearer TOKEN`"))?;
         self.find_token(secret.trim()).ok_or_else(|| {
             ApiError::new(401, "invalid_token", "the token is not valid at this node; use one of its token files")
@@ -112,6 +112,26 @@ impl Tokens {
         let hash = blake3::hash(secret.as_bytes());
         self.0.lock().tokens.iter().find(|token| token.secret_hash == hash).cloned()
     }
+}
+
+fn get_credentials<'a>(request: &'a Request, expected_scheme: &str) -> Option<&'a str> {
+    let (scheme, credentials) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case(expected_scheme).then_some(credentials)
+}
+
+/// Feed readers and GIS software know only Basic authentication. A browser repeats a password by itself, also for another
+/// site's page, so only the feeds and the payloads that they link to accept one.
+pub fn accepts_password(request: &Request) -> bool {
+    let path = request.uri().path();
+    (path.starts_with("/v1/feeds/") || path.starts_with("/v1/messages/") && path.ends_with("/payload"))
+        && matches!(*request.method(), Method::GET | Method::HEAD)
+        && get_credentials(request, "bearer").is_none()
+}
+
+/// Ignores the user name.
+fn decode_password(request: &Request) -> Option<String> {
+    let credentials = base64_simd::STANDARD.decode_to_vec(get_credentials(request, "basic")?.trim()).ok()?;
+    Some(str::from_utf8(&credentials).ok()?.split_once(':')?.1.to_owned())
 }
 
 /// Get the scopes of the request's token

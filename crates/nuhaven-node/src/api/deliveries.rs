@@ -13,6 +13,7 @@ use nuhaven_store::{Cursor, Direction, EntryBody, Filter, ReadError, ReadOptions
 use super::body::BodyLimit;
 use super::lookup::{Found, find_message};
 use super::request::{PathId, Query, create_parameter_error};
+use super::state::STATE_CURSOR_SUFFIX;
 use super::stream_parameters::{FilterParameters, FormatParameters};
 use super::{Api, ApiError, ApiResult, Caller};
 use crate::stream::alias::{find_original, list_copy_ids};
@@ -31,6 +32,7 @@ const CHECKPOINT_ENTRY_SIZE: usize = 96;
         ("after" = Option<String>, Query, description = "Start after this cursor; default: the oldest record"),
         ("last" = Option<u64>, Query, description = "Start this many matching records before the end"),
         ("before" = Option<String>, Query, description = "End before the record with this cursor, or at `end`; without `after`, `limit` counts back from there"),
+        ("state" = Option<bool>, Query, description = "Also send each record that moves an entry of the current state out of the filter; default: whether `after` is from /v1/state"),
         ("Last-Event-ID" = Option<String>, Header, description = "A cursor that overrides `after` and `last`"),
         ("follow" = Option<bool>, Query, description = "Wait for new records, with heartbeats; default false"),
         FormatParameters,
@@ -53,6 +55,8 @@ pub async fn list_deliveries(
     let after = query.take_one::<String>("after")?;
     let before = query.take_one::<String>("before")?;
     let last = query.take_one::<u64>("last")?;
+    let follows_state =
+        query.take_one("state")?.unwrap_or(after.as_ref().is_some_and(|text| text.ends_with(STATE_CURSOR_SUFFIX)));
     let mut options = take_stream_options(&api, &mut query, &headers)?;
     query.reject_unknown()?;
     if after.is_some() && last.is_some() && before.is_none() {
@@ -89,6 +93,10 @@ pub async fn list_deliveries(
         if position > start.position() && !is_cursor_pruned {
             start = reader.get_cursor(position);
         }
+    }
+    if follows_state && let Some(filter) = options.filter.clone().filter(|filter| filter.can_lose_entries()) {
+        let state = options.state.insert(api.state.clone()).clone();
+        api.handle.read_log(move || state.list_transitions(start..start, &filter, 0)).await?;
     }
     let stream = DeliveryStream::new(&api.reader, options, start..end)?;
     HttpStream::new(api, caller, stream)
@@ -268,7 +276,10 @@ fn parse_start(
 ) -> Result<Cursor, ReadError> {
     let text = get_last_event_id(headers).or(after);
     options.is_start_movable = text.is_none();
-    text.map_or_else(|| Ok(reader.get_oldest_cursor()), |text| reader.parse_cursor(&text))
+    text.map_or_else(
+        || Ok(reader.get_oldest_cursor()),
+        |text| reader.parse_cursor(text.strip_suffix(STATE_CURSOR_SUFFIX).unwrap_or(&text)),
+    )
 }
 
 /// Returns the position before the last `record_count` records that a stream of `range` would send, or before all of

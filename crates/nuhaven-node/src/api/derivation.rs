@@ -7,7 +7,7 @@ use nuhaven_formats::{CAP_MEDIA_TYPE, DerivedAttributes, Document, cap::Alert};
 use nuhaven_proto::engine::{UpdateState, UpdateStatus};
 use nuhaven_proto::message::{Attributes, MAX_LINK_COUNT, OutboxId};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId};
-use nuhaven_store::{Direction, EntryBody, Filter, ReadOptions};
+use nuhaven_store::{Delivery, Direction, EntryBody, Filter, ReadOptions};
 
 use super::attribute_parameters::AttributeParameters;
 use super::documents::Source;
@@ -97,8 +97,10 @@ async fn find_references(api: &Api, alert: &Alert, key_hash: KeyHash) -> ApiResu
     let batch = api.handle.call(|event_loop| event_loop.engine().request_sync()).await?;
     wait_until_durable(&api.handle, batch).await?;
     search.search_log(Some(api.member_id)).await?;
+    search.search_state(Some(api.member_id)).await?;
     search.remaining_time = MAX_SEARCH_TIME;
     search.search_log(None).await?;
+    search.search_state(None).await?;
     Ok(search.found)
 }
 
@@ -144,10 +146,9 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Searches the alerts of `sender`, or else those of all other members, newest first.
-    async fn search_log(&mut self, sender: Option<MemberId>) -> ApiResult<()> {
+    fn create_filter(&self, sender: Option<MemberId>) -> Filter {
         let oldest_sent = self.alert.references[0].sent.min(Timestamp::now());
-        let filter = Filter {
+        Filter {
             senders: sender.into_iter().collect(),
             content_types: vec![CAP_MEDIA_TYPE.to_owned()],
             since_micros: oldest_sent
@@ -155,20 +156,20 @@ impl Search<'_> {
                 .ok()
                 .and_then(|time| time.as_microsecond().try_into().ok()),
             ..Filter::default()
-        };
+        }
+    }
+
+    /// Searches the alerts of `sender`, or else those of all other members, newest first.
+    async fn search_log(&mut self, sender: Option<MemberId>) -> ApiResult<()> {
+        let filter = self.create_filter(sender);
         let mut range = self.api.reader.get_oldest_cursor()..self.api.reader.get_end_cursor();
         while !self.is_finished() {
             let (reader, unread, filter) = (self.api.reader.clone(), range.clone(), filter.clone());
             let read_page = move || reader.search_entries(unread, &filter, Direction::Backward, ReadOptions::default());
             let page = self.api.handle.read_log(read_page).await?;
             for entry in page.entries {
-                let EntryBody::Delivery(delivery) = entry.body else { continue };
-                let header = &delivery.header;
-                let is_own = header.slot().sender == self.api.member_id;
-                if is_own == sender.is_some() && !self.is_finished() {
-                    let (id, outbox_id) = (header.origin().id, OutboxId::from_header(header));
-                    let candidate = Candidate { id, outbox_id, is_own, attributes: header.attributes() };
-                    self.examine_candidate(candidate, Source::from(&delivery)).await;
+                if let EntryBody::Delivery(delivery) = entry.body {
+                    self.examine_delivery(&delivery, sender).await;
                 }
             }
             if page.is_complete {
@@ -177,6 +178,36 @@ impl Search<'_> {
             range.end = page.next;
         }
         Ok(())
+    }
+
+    /// Like [`Self::search_log`] for the alerts that the current state has kept beyond their pruning.
+    async fn search_state(&mut self, sender: Option<MemberId>) -> ApiResult<()> {
+        if self.is_finished() || !self.api.reader.lacks_history() {
+            return Ok(());
+        }
+        let (state, filter) = (self.api.state.clone(), self.create_filter(sender));
+        let mut entries = self.api.handle.read_log(move || state.select_entries(&filter, 0)).await?.entries;
+        while !self.is_finished()
+            && let Some(entry) = entries.pop()
+        {
+            let state = self.api.state.clone();
+            for (_, delivery) in
+                self.api.handle.read_log(move || state.read_entries(&[entry], &Filter::default())).await?
+            {
+                self.examine_delivery(&delivery, sender).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn examine_delivery(&mut self, delivery: &Delivery, sender: Option<MemberId>) {
+        let header = &delivery.header;
+        let is_own = header.slot().sender == self.api.member_id;
+        if is_own == sender.is_some() && !self.is_finished() {
+            let (id, outbox_id) = (header.origin().id, OutboxId::from_header(header));
+            let candidate = Candidate { id, outbox_id, is_own, attributes: header.attributes() };
+            self.examine_candidate(candidate, Source::from(delivery)).await;
+        }
     }
 
     async fn examine_candidate(&mut self, candidate: Candidate, source: Source) {

@@ -47,15 +47,22 @@ impl Parser {
         source: Source,
         convert: impl FnOnce(Duration, Result<Option<Document>, String>) -> T + Send + 'static,
     ) -> T {
-        let permit = self.0.clone().acquire_owned().await.expect("the semaphore is never closed");
-        run_blocking(move || {
-            // The task keeps the permit if the client disconnects.
-            let _permit = permit;
+        self.run_exclusively(move || {
             let start = Instant::now();
             let content = expand_payload(&source.payload, source.encoding).map_err(|error| error.to_string());
             let document = content
                 .and_then(|content| Document::parse(&content, &source.content_type).map_err(|error| error.to_string()));
             convert(start.elapsed(), document)
+        })
+        .await
+    }
+
+    pub async fn run_exclusively<T: Send + 'static>(&self, function: impl FnOnce() -> T + Send + 'static) -> T {
+        let permit = self.0.clone().acquire_owned().await.expect("the semaphore is never closed");
+        run_blocking(move || {
+            // The task keeps the permit if the client disconnects.
+            let _permit = permit;
+            function()
         })
         .await
     }

@@ -92,7 +92,16 @@ pub fn create_pruned_error(message_id: MessageId) -> ApiError {
 async fn read_delivery(api: &Api, id: MessageId, with_payload: bool) -> ApiResult<Option<Found>> {
     let reader = api.reader.clone();
     let delivery = api.handle.read_memory_or_log(move || reader.read_by_id(id, with_payload)).await?;
-    Ok(delivery.map(|(cursor, delivery)| Found::Delivered(cursor, delivery)))
+    // Without pruned records or gaps, the log has every entry of the current state.
+    let state = api.state.clone();
+    let delivery = match delivery {
+        None if api.reader.lacks_history() => api.handle.read_log(move || state.read_by_id(id)).await?,
+        delivery => delivery,
+    };
+    Ok(delivery.map(|(cursor, mut delivery)| {
+        delivery.payload.take_if(|_| !with_payload);
+        Found::Delivered(cursor, delivery)
+    }))
 }
 
 fn find_undelivered(engine: &mut Engine, id: MessageId) -> Result<Undelivered, PublishError> {

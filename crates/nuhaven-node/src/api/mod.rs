@@ -6,6 +6,7 @@ mod body;
 mod deliveries;
 mod derivation;
 mod documents;
+mod feeds;
 mod headers;
 mod lookup;
 mod messages;
@@ -18,6 +19,7 @@ mod receipts;
 mod request;
 mod roster;
 mod senders;
+mod state;
 mod status;
 mod stream_parameters;
 
@@ -27,20 +29,20 @@ pub use auth::{Caller, Tokens};
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, Method, Uri, header};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use documents::Parser;
 use nuhaven_proto::types::MemberId;
-use nuhaven_store::Reader;
+use nuhaven_store::{CurrentState, Reader};
 use pool::MemoryPool;
 pub use pool::{Lease, MAX_UNLEASED_SIZE, Pool};
 pub use problem::ApiError;
 
 use crate::disk_space::DiskMonitor;
-use crate::driver::Handle;
+use crate::driver::{Clock, Handle};
 use crate::metrics::HttpMetrics;
 use crate::server::{Connection, Server, ServerControl, Shutdown};
 use crate::stream::Streams;
@@ -53,6 +55,8 @@ pub struct Api {
     pub member_id: MemberId,
     pub handle: Handle,
     pub reader: Reader,
+    state: CurrentState,
+    clock: Clock,
     pub streams: Streams,
     pub shutdown: Shutdown,
     pub metrics: HttpMetrics,
@@ -76,7 +80,8 @@ impl Api {
 pub fn create_router(
     member_id: MemberId,
     handle: Handle,
-    reader: Reader,
+    (reader, state): (Reader, CurrentState),
+    clock: Clock,
     tokens: Arc<Tokens>,
     disk: Arc<DiskMonitor>,
     server: &Server,
@@ -85,6 +90,8 @@ pub fn create_router(
         member_id,
         handle,
         reader,
+        state,
+        clock,
         // The remaining connections stay available to publishers and health checks.
         streams: Streams::new(server.max_connections() / 2),
         shutdown: server.watch_shutdown(),
@@ -108,6 +115,9 @@ pub fn create_router(
         .route("/v1/outbox/{id}", get(outbox::get_outbox_entry).delete(outbox::delete_outbox_entry))
         .route("/v1/token", get(auth::get_token))
         .route("/v1/deliveries", get(deliveries::list_deliveries).post(deliveries::resume_deliveries))
+        .route("/v1/state", get(state::list_entries))
+        .route("/v1/feeds/cap.atom", get(feeds::get_alert_feed))
+        .route("/v1/feeds/current.geojson", get(feeds::get_map_feed))
         .route("/v1/checkpoint", get(deliveries::get_checkpoint))
         .route("/v1/status", get(status::get_status))
         .route("/v1/peers", get(status::list_peers))
@@ -148,8 +158,13 @@ pub async fn wait_until_durable(handle: &Handle, batch: u64) -> ApiResult<()> {
 }
 
 async fn handle_request(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
+    let accepts_password = auth::accepts_password(&request);
     let mut response = run_authorized(&api, request, next).await.into_response();
+    let is_unauthorized = response.status() == StatusCode::UNAUTHORIZED;
     let headers = response.headers_mut();
+    if accepts_password && is_unauthorized {
+        headers.append(header::WWW_AUTHENTICATE, HeaderValue::from_static(r#"Basic realm="nuhaven""#));
+    }
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     api.metrics.count_response(response.status().as_u16());
@@ -161,7 +176,7 @@ async fn run_authorized(api: &Api, mut request: Request, next: Next) -> ApiResul
     if !request.uri().path().starts_with("/v1") {
         return Ok(next.run(request).await);
     }
-    let token = api.tokens.authenticate(request.headers())?;
+    let token = api.tokens.authenticate(&request)?;
     let connection: Arc<Connection> = request.extensions_mut().remove().expect("the server adds the connection");
     connection.record_authenticated_request(token.index);
     token.check_scope(request.method(), request.uri().path())?;

@@ -9,7 +9,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response, path::Operation};
 
-use super::{auth, deliveries, documents, messages, outbox, publish, roster, senders, status};
+use super::{auth, deliveries, documents, feeds, messages, outbox, publish, roster, senders, state, status};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -28,6 +28,9 @@ use super::{auth, deliveries, documents, messages, outbox, publish, roster, send
         deliveries::list_deliveries,
         deliveries::resume_deliveries,
         deliveries::get_checkpoint,
+        state::list_entries,
+        feeds::get_alert_feed,
+        feeds::get_map_feed,
         status::get_status,
         status::list_peers,
         senders::list_senders,

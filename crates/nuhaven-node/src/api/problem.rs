@@ -108,6 +108,7 @@ impl From<PublishError> for ApiError {
             PublishError::Equivocated => Self::new(403, "equivocated", error),
             PublishError::Fenced => Self::new(403, "fenced", error),
             PublishError::UnknownLink(_) => Self::new(422, "unknown_link", error),
+            PublishError::StateFull { .. } => Self::new(422, "state_full", error),
             PublishError::KeyReused(_) => Self::new(422, "key_reused", error),
             PublishError::OutcomeUnknown { .. } => Self::from_unknown_outcome(error),
             PublishError::Unreadable(_) => Self::new(503, "damaged", error),
@@ -153,6 +154,8 @@ impl From<ReadError> for ApiError {
                 (409, "unknown_history", oldest_cursor, format!("{error}; {REPLAY}"))
             }
             ReadError::Pruned { oldest_cursor } => (410, "pruned", oldest_cursor, format!("{error}; {SKIP}")),
+            ReadError::EntryChanged => return Self::new(503, "state_incomplete", error),
+            ReadError::StateOutdated => return Self::new(410, "state_outdated", error),
             _ if error.is_retryable() => return Self::new(503, "damaged", error),
             _ => return Self::from_storage_error(&error.to_string()),
         };

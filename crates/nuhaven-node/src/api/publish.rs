@@ -46,7 +46,7 @@ const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYL
         (status = 403, description = "The member is revoked, has equivocated or is fenced"),
         (status = 413, description = "The payload is too large"),
         (status = 415, description = "The encoding is not supported"),
-        (status = 422, description = "Unknown link, too many links, an invalid document, or a key reused with other content"),
+        (status = 422, description = "Unknown link, too many links, an invalid document, a full state, or a key reused with other content"),
         (status = 429, description = "The quota is exhausted, the outbox is full, or the node is overloaded"),
         (status = 500, description = "The update may have been published, by this request or an earlier attempt"),
         (status = 503, description = "Recovering, or storage has failed"),
@@ -117,10 +117,10 @@ async fn resolve_links(api: &Api, ids: Vec<MessageId>) -> ApiResult<Vec<Link>> {
     if !links.iter().any(needs_read) {
         return Ok(links);
     }
-    let reader = api.reader.clone();
+    let (reader, state) = (api.reader.clone(), api.state.clone());
     let read = api.handle.read_log(move || {
         for link in links.iter_mut().filter(|link| needs_read(link)) {
-            link.update = reader.find_by_id(link.id)?;
+            link.update = reader.find_by_id(link.id)?.or_else(|| state.find_by_id(link.id));
         }
         Ok(links)
     });

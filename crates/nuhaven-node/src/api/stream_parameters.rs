@@ -17,7 +17,7 @@ use crate::stream::{Format, StreamOptions};
 
 const MAX_FILTER_VALUES: usize = 256;
 
-#[derive(utoipa::IntoParams)]
+#[derive(Default, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct FormatParameters {
     /// End after this many deliveries, aliases and gaps

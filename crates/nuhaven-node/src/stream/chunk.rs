@@ -7,7 +7,9 @@ use nuhaven_client::types::{self, StreamLine};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MessageId, Slot};
-use nuhaven_store::{Cursor, Delivery, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOptions, Reader};
+use nuhaven_store::{
+    CurrentState, Cursor, Delivery, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOptions, Reader,
+};
 
 use super::alias::{AliasResolver, find_original};
 use super::encode::{DeliveryWriter, JsonWriter, encode_canonical_header, get_member_name};
@@ -143,6 +145,8 @@ pub struct ChunkRequest {
     pub format: Format,
     /// A shared chunk ignores it.
     pub filter: Option<Arc<Filter>>,
+    /// See [`super::StreamOptions::state`].
+    pub state: Option<CurrentState>,
     pub is_shared: bool,
     pub range: Range<Cursor>,
     pub max_count: u64,
@@ -165,15 +169,18 @@ impl Chunk {
         roster: &Roster,
         request: ChunkRequest,
     ) -> Result<Self, ReadError> {
-        let ChunkRequest { format, filter, is_shared, range, max_count, stream_count } = request;
+        let ChunkRequest { format, filter, state, is_shared, range, max_count, stream_count } = request;
         let max_count = max_count.min(range.end.position() - range.start.position()).min(MAX_CHUNK_RECORDS) as usize;
         let max_bytes =
             (TOTAL_CHUNK_MESSAGE_BYTES / stream_count.max(1)).clamp(CHUNK_MESSAGE_BYTES.start, CHUNK_MESSAGE_BYTES.end);
         let options = ReadOptions { max_count, max_bytes, with_payload: format.with_payload };
         let no_filter = Filter::default();
         let filter = filter.as_deref().filter(|_| !is_shared).unwrap_or(&no_filter);
-        let Page { entries, next: end, .. } =
-            reader.search_entries(range.clone(), filter, Direction::Forward, options)?;
+        let mut page = reader.search_entries(range.clone(), filter, Direction::Forward, options)?;
+        if let Some(state) = &state {
+            add_departures(reader, state, range.start, filter, options, &mut page)?;
+        }
+        let Page { entries, next: end, .. } = page;
         let mut output = Vec::with_capacity(entries.iter().map(|entry| estimate_size(&entry.body, format)).sum());
         let mut records = Vec::with_capacity(entries.len());
         let mut writer = DeliveryWriter::default();
@@ -192,7 +199,12 @@ impl Chunk {
                     is_renumbered = delivery.header.is_renumbered();
                     let resolve_id = |id| aliases.resolve_id(reader, cursor.position(), id);
                     format.write_line(&mut output, cursor, |output| {
-                        writer.write_delivery(output, cursor, delivery, roster, format.with_header, resolve_id)
+                        writer.write_delivery(output, cursor, delivery, roster, format.with_header, resolve_id)?;
+                        if state.is_some() && !filter.matches(body) {
+                            output.pop();
+                            output.extend_from_slice(br#","leaves_filter":true}"#);
+                        }
+                        Ok::<_, ReadError>(())
                     })?;
                 }
             }
@@ -208,6 +220,35 @@ impl Chunk {
             |cursor: Cursor| self.records.partition_point(|record| record.cursor.position() <= cursor.position());
         &self.records[count_before(range.start)..count_before(range.end)]
     }
+}
+
+/// Adds to `page`, which follows `start`, the records that move an entry out of `filter`. It may shorten the page.
+fn add_departures(
+    reader: &Reader,
+    state: &CurrentState,
+    start: Cursor,
+    filter: &Filter,
+    options: ReadOptions,
+    page: &mut Page,
+) -> Result<(), ReadError> {
+    let (transitions, mut size) = (state.list_transitions(start..page.next, filter, options.max_count)?, 0);
+    let mut departures = Vec::new();
+    for (count, range) in (1..).zip(transitions) {
+        if page.entries.binary_search_by_key(&range.end.position(), |entry| entry.cursor.position()).is_err() {
+            let entries =
+                reader.search_entries(range.clone(), &Filter::default(), Direction::Forward, options)?.entries;
+            size += entries.iter().map(|entry| estimate_size(&entry.body, Format::default())).sum::<usize>();
+            departures.extend(entries);
+        }
+        if count == options.max_count || size >= options.max_bytes {
+            page.next = range.end;
+            break;
+        }
+    }
+    page.entries.retain(|entry| entry.cursor.position() <= page.next.position());
+    page.entries.extend(departures);
+    page.entries.sort_by_key(|entry| entry.cursor.position());
+    Ok(())
 }
 
 fn detach_body(body: &EntryBody) -> EntryBody {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use nuhaven_client::types::{AncestorsMark, BLOCKED_TIMEOUT, Checkpoint, Heartbeat, NodeState, Progress, StreamLine};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MemberId, Slot};
-use nuhaven_store::{Cursor, Filter, Follower, ReadError, Reader};
+use nuhaven_store::{CurrentState, Cursor, Filter, Follower, ReadError, Reader};
 
 use super::alias::AliasResolver;
 use super::ancestors::Compactor;
@@ -28,6 +28,8 @@ pub struct StreamOptions {
     pub format: Format,
     /// `None` selects every record.
     pub filter: Option<Arc<Filter>>,
+    /// If set, the stream also has each record that moves an entry of the current state out of `filter`.
+    pub state: Option<CurrentState>,
     pub limit: u64,
     pub follow: bool,
     /// Set if the request has no cursor. The start then moves on if it is pruned before the first record is sent.
@@ -46,6 +48,7 @@ impl Default for StreamOptions {
         Self {
             format: Format::default(),
             filter: None,
+            state: None,
             limit: u64::MAX,
             follow: false,
             is_start_movable: false,
@@ -58,6 +61,12 @@ impl Default for StreamOptions {
 }
 
 impl StreamOptions {
+    /// Selects JSON Lines in place of server-sent events.
+    pub fn without_events(self) -> Self {
+        let media_type = if self.format.is_sse { Self::default().media_type } else { self.media_type };
+        Self { format: Format { is_sse: false, ..self.format }, media_type, ..self }
+    }
+
     fn selects_sender(&self, sender: MemberId) -> bool {
         self.filter.as_ref().is_none_or(|filter| filter.senders.is_empty() || filter.senders.contains(&sender))
     }
@@ -316,10 +325,12 @@ impl DeliveryStream {
             _ => Step::ReadChunk(ChunkRequest {
                 format: self.options.format,
                 filter: self.options.filter.clone(),
+                state: self.options.state.clone(),
                 // A damaged record must not block the streams whose filter skips it.
                 is_shared: self.has_reached_end
                     && end.position() - position <= MAX_TAIL_DISTANCE
-                    && self.blocked.is_none(),
+                    && self.blocked.is_none()
+                    && self.options.state.is_none(),
                 range: self.cursor..self.limit_end(end),
                 max_count: if self.seen.is_empty() { self.options.limit } else { u64::MAX },
                 stream_count: 1,

@@ -47,6 +47,13 @@ impl Streams {
         }
     }
 
+    pub fn acquire_lease(&self, caller: &Caller) -> ApiResult<Lease> {
+        self.pool.try_acquire(caller, 1).ok_or_else(|| {
+            let detail = format!("{} streams are open, which is half of api.max_connections", self.pool.capacity());
+            ApiError::new(429, "too_many_streams", detail)
+        })
+    }
+
     pub fn count_open(&self) -> usize {
         self.pool.get_used_amount()
     }
@@ -102,11 +109,7 @@ pub struct HttpStream {
 
 impl HttpStream {
     pub fn new(api: Arc<Api>, caller: Caller, stream: DeliveryStream) -> ApiResult<Self> {
-        let pool = &api.streams.pool;
-        let stream_lease = pool.try_acquire(&caller, 1).ok_or_else(|| {
-            let detail = format!("{} streams are open, which is half of api.max_connections", pool.capacity());
-            ApiError::new(429, "too_many_streams", detail)
-        })?;
+        let stream_lease = api.streams.acquire_lease(&caller)?;
         let mut response = Self {
             stream,
             log_end: api.handle.watch_log_end(),
@@ -186,7 +189,8 @@ impl HttpStream {
 /// A read near the end of the log is shared, and runs on the HTTP thread if it needs no file.
 async fn load_chunk(api: &Arc<Api>, request: ChunkRequest) -> Result<Arc<Chunk>, ReadError> {
     let (streams, format, start) = (&api.streams, request.format, request.range.start);
-    let find_cached = || streams.cache.lock().find(format, start);
+    let can_share = request.state.is_none();
+    let find_cached = || streams.cache.lock().find(format, start).filter(|_| can_share);
     if let Some(chunk) = find_cached() {
         return Ok(chunk);
     }

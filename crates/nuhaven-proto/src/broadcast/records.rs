@@ -131,7 +131,8 @@ impl Broadcast {
             };
             // The end of a chain keeps its id when it is pruned or skipped.
             let is_last = self.recorded.get_end(link.slot) == link.slot.end();
-            let is_verified = state == UpdateState::Recorded && !(is_last && history.is_pruned(link.slot));
+            let is_verified = state == UpdateState::Recorded && !(is_last && history.is_pruned(link.slot))
+                || history.contains_state_entry(link);
             check.unverified_links = check.unverified_links & !(1 << index) | u64::from(!is_verified) << index;
             check.has_mismatch |= state == UpdateState::Contradicted;
             check.needs_witness |= state == UpdateState::MaybeSkipped

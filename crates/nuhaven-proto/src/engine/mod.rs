@@ -23,10 +23,12 @@
 //! | `repairing`, `chain_queries` | What is missing to requests, and requests to replies |
 //! | `connectivity`, `forgotten_echoes` | Probes, recovery and mode changes |
 //! | `membership`, `evidence` | Rosters and evidence |
+//! | `current_state` | The limit and the fetch of the current state |
 
 mod api;
 mod chain_queries;
 mod connectivity;
+mod current_state;
 mod evidence;
 mod fencing;
 mod forgotten_echoes;
@@ -180,6 +182,7 @@ pub struct Engine {
     following: Following,
     transit_delays: TransitDelays,
     recovery: Option<Recovery>,
+    current_state: Option<current_state::CurrentState>,
 
     /// These wait for the log's background reader.
     conflicting_headers: Vec<evidence::ConflictingHeader>,
@@ -254,6 +257,7 @@ impl Engine {
             following: Following::new(now.monotonic),
             transit_delays: TransitDelays::default(),
             recovery: Some(Recovery::default()),
+            current_state: None,
             conflicting_headers: Vec::new(),
             deferred_queries: BTreeMap::new(),
             searches: Searches::new(stream),
@@ -377,6 +381,7 @@ impl Engine {
             }
             Packet::Unavailable(slots) => self.handle_refusals(peer, slots),
             Packet::AttachReply { is_accepted } => self.relay.handle_attach_reply(now, peer, is_accepted),
+            Packet::State(packet) => self.handle_state_packet(peer, *packet, bytes.len()),
             _ if !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
             Packet::Probe(probe) => self.handle_probe(peer, &probe),
             Packet::FrameRequest(request) => drop(self.frame_requests.insert(peer, request)),
@@ -442,6 +447,7 @@ impl Engine {
                     && self.searches.is_idle()
                     && !self.relay.has_injections()))
             && self.responder.is_idle()
+            && self.current_state.as_ref().is_none_or(current_state::CurrentState::is_idle)
             && !self.relay.has_queued_pushes()
             && !self.liveness.has_requests()
             && self.receipts.is_idle(self.now.monotonic);
@@ -532,6 +538,7 @@ impl Protocol for Engine {
         self.forward_messages(queues);
         self.send_responses(queues);
         self.poll_roster_sync();
+        self.poll_current_state();
         std::mem::take(&mut self.relay.packets).iter().for_each(|(peer, packet)| self.send_packet(*peer, packet));
         output.transmits.append(&mut self.output.transmits);
         output.events.append(&mut self.output.events);

@@ -28,7 +28,7 @@ impl Engine {
         self.set_time(now);
         self.request_fence();
         let request = request.into();
-        let size = request.payload.len();
+        let (size, change) = (request.payload.len(), self.get_own_change(&request));
         let checked = self
             .try_read(|engine| engine.run_publisher(|publisher, context| publisher.check_request(context, request)));
         let update = match checked?? {
@@ -36,6 +36,7 @@ impl Engine {
             Checked::New(update) => update,
         };
         self.run_publisher(|publisher, context| publisher.check_new_update(context, &update))?;
+        self.check_state_limit(change.as_ref())?;
         if self.durability.is_backlogged() && !update.uses_reserve {
             return Err(PublishError::Overloaded);
         }
@@ -45,6 +46,10 @@ impl Engine {
             return Err(PublishError::QuotaExceeded { messages_per_second, bytes_per_second, retry_after });
         }
         let status = self.run_publisher(|publisher, context| publisher.accept_update(context, update))?;
+        if let Some((state, mut change)) = self.current_state.as_mut().zip(change) {
+            change.is_signed = status.reference.is_some();
+            state.record_own_change(change);
+        }
         self.usage.charge_quota(now.monotonic, self.member_id, &quota, size);
         self.timers.active_at = self.now.monotonic;
         Ok(status)
@@ -149,6 +154,7 @@ impl Engine {
     pub(super) fn handle_own_delivery(&mut self, header: &Header) {
         self.run_publisher(|publisher, context| publisher.handle_delivery(context, header));
         self.handle_own_message(header);
+        self.current_state.iter_mut().for_each(|state| state.handle_own_delivery(header));
     }
 
     /// It must precede the record of the gap.

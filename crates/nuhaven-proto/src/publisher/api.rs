@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::current_state::StateSize;
 use crate::message::{Attributes, Content, MessageError, OutboxId};
 pub use crate::storage::FailureCause;
 use crate::types::{KeyHash, MessageId, MessageRef};
@@ -128,4 +129,10 @@ pub enum PublishError {
     OutboxFull { message_count: usize, byte_count: usize, max_messages: usize, max_bytes: usize },
     #[error("the node is overloaded and its send window is full, so its outbox grows only at the default quota")]
     Overloaded,
+    #[error(
+        "this member's current state has {} entries with {} payload bytes, and the update would exceed max_entry_count {} \
+         or max_payload_bytes {}; cancel subjects, let updates expire, or have this member's reserved rate raised",
+        size.entry_count, size.payload_bytes, limit.entry_count, limit.payload_bytes
+    )]
+    StateFull { size: StateSize, limit: StateSize },
 }

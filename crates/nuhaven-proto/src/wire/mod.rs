@@ -74,6 +74,7 @@ pub enum Packet {
     StabilityQuery(Vec<Target>),
     StabilityReports(Vec<ChainReport>),
     Receipt(ReceiptPacket),
+    State(Box<crate::current_state::StatePacket>),
 }
 
 impl Packet {
@@ -101,6 +102,7 @@ impl Packet {
             }
             Self::StabilityQuery(slots) => slots.len() <= MAX_STABILITY_SLOTS,
             Self::StabilityReports(reports) => reports.len() <= MAX_STABILITY_SLOTS,
+            Self::State(packet) => packet.is_within_limits(),
             _ => true,
         }
     }

@@ -86,6 +86,8 @@ pub enum FileId {
     Temporary(u64),
     /// Sparse. The repairs of unreadable sectors in the file that has this number in [`FileId::get_patch_file`].
     Patches(u64),
+    /// A part of the current state, with this number.
+    State(u32),
 }
 
 impl FileId {
@@ -115,6 +117,7 @@ impl FileId {
             "run" => Self::Run(numbers.next()??, numbers.next()??),
             "tmp" => Self::Temporary(numbers.next()??),
             "patches" => Self::Patches(numbers.next()??),
+            "state" => Self::State(numbers.next()??.try_into().ok()?),
             _ => return None,
         };
         (file.to_string() == name).then_some(file)
@@ -136,6 +139,7 @@ impl fmt::Display for FileId {
             Self::Run(first, end) => write!(formatter, "{first:012x}-{end:012x}.run"),
             Self::Temporary(number) => write!(formatter, "{number:016x}.tmp"),
             Self::Patches(number) => write!(formatter, "{number:016x}.patches"),
+            Self::State(number) => write!(formatter, "{number:08x}.state"),
         }
     }
 }

@@ -63,12 +63,17 @@ fn hash_media_type(media_type: MediaType<'_>) -> u64 {
     (main_hash << SUBTYPE_MASK.count_ones() | subtype_hash & SUBTYPE_MASK) & MAX_VALUE
 }
 
-pub fn list_header_terms(header: Option<&Header>, notes: &DeliveryNotes) -> HeaderTerms {
-    let Some(header) = header else { return HeaderTerms::from_slice(&[Kind::UnknownHeader.to_term(0)]) };
-    let mut terms = HeaderTerms::from_slice(&[
+/// The files of the current state store these too.
+pub fn compute_type_and_time_terms(header: &Header) -> [Term; 2] {
+    [
         Kind::ContentType.to_term(hash_media_type(MediaType::parse(header.content_type()))),
         Kind::Time.to_term(header.timestamp_micros() / 1000),
-    ]);
+    ]
+}
+
+pub fn list_header_terms(header: Option<&Header>, notes: &DeliveryNotes) -> HeaderTerms {
+    let Some(header) = header else { return HeaderTerms::from_slice(&[Kind::UnknownHeader.to_term(0)]) };
+    let mut terms = HeaderTerms::from_slice(&compute_type_and_time_terms(header));
     terms.extend(iter_cited_ids(header, notes).map(|id| Kind::Citation.to_term(hash_id(id))));
     push_attribute_terms(&mut terms, &header.attribute_values());
     terms

@@ -3,6 +3,7 @@
 mod blobs;
 mod carriers;
 mod clock;
+mod current_state;
 mod cursors;
 mod damage;
 mod disk;

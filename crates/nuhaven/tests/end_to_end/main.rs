@@ -8,6 +8,7 @@ mod carriers;
 mod commands;
 mod consumers;
 mod credentials;
+mod current_state;
 mod diagnostics;
 mod documents;
 mod examples;

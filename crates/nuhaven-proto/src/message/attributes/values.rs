@@ -150,6 +150,11 @@ impl<'a> AttributeValues<'a> {
         }
     }
 
+    /// Returns whether the update is an entry of the current state at `unix_micros`, unless a later one has its subject.
+    pub fn is_current_at(&self, unix_micros: u64) -> bool {
+        self.subject.is_some() && !self.cancel && self.expires_micros.is_none_or(|micros| unix_micros < micros)
+    }
+
     /// Equal values have equal encodings, so a retry that states a default has the same request digest.
     pub fn encode(&self) -> Result<Attributes, AttributeError> {
         self.subject.map(check_subject).transpose()?;

@@ -1,0 +1,30 @@
+//! Queries of the current state.
+
+use reqwest::Method;
+
+use crate::stream::open_stream;
+use crate::types::{END_CURSOR_HEADER, INCOMPLETE_HEADER};
+use crate::{Client, DeliveryStream, Error, Result, StreamOptions};
+
+/// The latest record of each sender and subject, at one position of a node's log.
+pub struct StateResponse {
+    pub entries: DeliveryStream,
+    /// With [`crate::Start::After`] and the same filter, a stream from here has every record that changes these entries.
+    pub end_cursor: String,
+    /// Entries may be absent or outdated.
+    pub is_incomplete: bool,
+}
+
+impl Client {
+    /// A node whose state is incomplete refuses with the code `state_incomplete`, unless `is_provisional` is set. It uses the
+    /// fields `filter`, `payload`, `header`, `limit` and `silence_timeout` of `options`.
+    pub async fn read_state(&self, options: &StreamOptions, is_provisional: bool) -> Result<StateResponse> {
+        let request = self.create_request(Method::GET, "/v1/state").query(&[("provisional", is_provisional)]);
+        let entries = open_stream(self, request.query(&options.filter.list_parameters()), options).await?;
+        let headers = entries.response.headers();
+        let end_cursor = headers.get(END_CURSOR_HEADER).and_then(|value| value.to_str().ok()).map(str::to_owned);
+        let end_cursor =
+            end_cursor.ok_or_else(|| Error::InvalidResponse(format!("header {END_CURSOR_HEADER} is missing")))?;
+        Ok(StateResponse { end_cursor, is_incomplete: headers.contains_key(INCOMPLETE_HEADER), entries })
+    }
+}

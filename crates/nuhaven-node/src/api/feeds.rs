@@ -1,0 +1,150 @@
+//! The current state as an Atom feed of CAP alerts, and as GeoJSON.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use nuhaven_client::expand_payload;
+use nuhaven_formats::feed::{self, ATOM_MEDIA_TYPE, FeedEntry};
+use nuhaven_formats::{CAP_MEDIA_TYPE, Document, GEOJSON_MEDIA_TYPE, decode_text};
+use nuhaven_proto::message::Header;
+use nuhaven_proto::roster::Roster;
+use nuhaven_store::{Delivery, ReadError};
+
+use super::documents::Source;
+use super::request::Query;
+use super::state::EntryReader;
+use super::stream_parameters::FilterParameters;
+use super::{Api, ApiResult, Caller};
+use crate::stream::encode::{get_content_type, get_member_name, to_timestamp};
+
+/// One turn at the parser converts entries until it has this much output, or has expanded this much input.
+const TURN_SIZE: usize = 64 << 10;
+
+/// Appends the text of one entry, whose payload is `content` and parses as the document.
+type WriteEntry = fn(&mut Vec<u8>, &FeedEntry, &[u8], Option<Document>);
+
+/// Get the current CAP alerts as an Atom feed
+#[utoipa::path(get, path = "/v1/feeds/cap.atom",
+    params(
+        ("provisional" = Option<bool>, Query, description = "Answer even if the state is incomplete; default false"),
+        ("limit" = Option<u64>, Query, description = "End after this many entries"),
+        FilterParameters,
+    ),
+    responses(
+        (status = 200, content_type = "application/atom+xml", description = "One entry for each valid alert. The token may be a Basic password"),
+        (status = 429, description = "Too many open streams"),
+        (status = 503, description = "The state is incomplete"),
+    ),
+)]
+pub async fn get_alert_feed(
+    State(api): State<Arc<Api>>,
+    Extension(caller): Extension<Caller>,
+    query: Query,
+) -> ApiResult<Response> {
+    let federation = const_hex::encode(api.handle.get_roster().federation.0);
+    let prefix = feed::format_atom_prefix(&federation, to_timestamp(api.clock.now().unix_micros));
+    let reader = EntryReader::open(api, caller, query, Some(CAP_MEDIA_TYPE)).await?;
+    let write_entry: WriteEntry = |output, entry, _, document| {
+        if let Some(Document::Alert(alert)) = document {
+            output.extend(entry.format_atom_entry(&alert));
+        }
+    };
+    let headers = reader.create_headers(ATOM_MEDIA_TYPE);
+    Ok((headers, create_body(prefix, stream_entries(reader, write_entry), feed::ATOM_SUFFIX)).into_response())
+}
+
+/// Get the current state as GeoJSON
+#[utoipa::path(get, path = "/v1/feeds/current.geojson",
+    params(
+        ("provisional" = Option<bool>, Query, description = "Answer even if the state is incomplete; default false"),
+        ("limit" = Option<u64>, Query, description = "End after this many entries"),
+        FilterParameters,
+    ),
+    responses(
+        (status = 200, content_type = "application/geo+json", description = "A FeatureCollection with at least one feature for each entry. The token may be a Basic password"),
+        (status = 429, description = "Too many open streams"),
+        (status = 503, description = "The state is incomplete"),
+    ),
+)]
+pub async fn get_map_feed(
+    State(api): State<Arc<Api>>,
+    Extension(caller): Extension<Caller>,
+    query: Query,
+) -> ApiResult<Response> {
+    let reader = EntryReader::open(api, caller, query, None).await?;
+    let write_entry: WriteEntry = |output, entry, content, document| {
+        let is_text = entry.content_type.get(..5).is_some_and(|prefix| prefix.eq_ignore_ascii_case("text/"));
+        let text = is_text.then(|| decode_text(content, &entry.content_type)).flatten();
+        for feature in entry.create_features(document, text.as_deref()) {
+            output.extend_from_slice(b",\n");
+            serde_json::to_writer(&mut *output, &feature).expect("writing to a Vec cannot fail");
+        }
+    };
+    let (headers, mut is_first) = (reader.create_headers(GEOJSON_MEDIA_TYPE), true);
+    // No comma precedes the first feature.
+    let features = stream_entries(reader, write_entry)
+        .map_ok(move |text| text.slice(usize::from(std::mem::take(&mut is_first))..));
+    Ok((headers, create_body(feed::GEOJSON_PREFIX.to_owned(), features, feed::GEOJSON_SUFFIX)).into_response())
+}
+
+/// An error aborts the response, so that no reader takes a part of the feed for all of it.
+fn create_body(
+    prefix: String,
+    entries: impl futures_util::Stream<Item = Result<Bytes, ReadError>> + Send + 'static,
+    suffix: &'static str,
+) -> Body {
+    Body::from_stream(stream::iter([Ok(prefix.into())]).chain(entries).chain(stream::iter([Ok(suffix.into())])))
+}
+
+/// Yields no empty part.
+fn stream_entries(
+    reader: EntryReader,
+    write_entry: WriteEntry,
+) -> impl futures_util::Stream<Item = Result<Bytes, ReadError>> {
+    let parts = stream::try_unfold((reader, VecDeque::new()), move |(mut reader, mut deliveries)| async move {
+        if deliveries.is_empty() {
+            let Some(records) = reader.read_batch(Ok).await else { return Ok(None) };
+            deliveries.extend(records?.into_iter().map(|(_, delivery)| delivery));
+        }
+        let roster = reader.api.handle.get_roster();
+        let (text, deliveries) = (reader.api.reader_parser)
+            .run_exclusively(move || (convert_entries(&mut deliveries, &roster, write_entry), deliveries))
+            .await;
+        Ok(Some((text, (reader, deliveries))))
+    });
+    parts.try_filter(|text| std::future::ready(!text.is_empty()))
+}
+
+fn convert_entries(deliveries: &mut VecDeque<Delivery>, roster: &Roster, write_entry: WriteEntry) -> Bytes {
+    let (mut output, mut input_size) = (Vec::new(), 0);
+    while output.len().max(input_size) < TURN_SIZE
+        && let Some(delivery) = deliveries.pop_front()
+    {
+        let Source { payload, content_type, encoding } = Source::from(&delivery);
+        let content = expand_payload(&payload, encoding);
+        input_size += content.as_ref().map_or(TURN_SIZE, |content| content.len());
+        let content = content.unwrap_or_default();
+        let document = Document::parse(&content, &content_type).ok().flatten();
+        write_entry(&mut output, &create_entry(&delivery.header, roster), &content, document);
+    }
+    output.into()
+}
+
+fn create_entry(header: &Header, roster: &Roster) -> FeedEntry {
+    let values = header.attribute_values();
+    FeedEntry {
+        message_id: header.origin().id.to_string(),
+        sender: get_member_name(roster, header.slot().sender).into_owned(),
+        subject: values.subject.unwrap_or_default().to_owned(),
+        content_type: get_content_type(header.content_type()).to_owned(),
+        timestamp: to_timestamp(header.timestamp_micros()),
+        expires: values.expires_micros.map(to_timestamp),
+        priority: values.priority,
+        bbox: values.bbox,
+    }
+}

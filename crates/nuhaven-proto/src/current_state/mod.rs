@@ -1,0 +1,158 @@
+//! The current state: the latest update of each sender and subject. A [`StateStore`] keeps it, and the engine does what
+//! needs the outbox or the network.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `limit` | Each member's share of the state, which its own node enforces |
+//! | `fetch`, `tally` | Fetches the entries that a gap has skipped, and counts the sample's listings of them |
+//! | `server` | Queues the requests of other members' fetches |
+
+mod fetch;
+mod limit;
+mod server;
+mod tally;
+#[cfg(test)]
+mod tests;
+
+use bytes::Bytes;
+pub(crate) use fetch::{Fetch, FetchContext};
+pub(crate) use limit::{OwnChange, OwnUsage};
+pub use limit::{StateSize, compute_limit};
+use serde::{Deserialize, Serialize};
+pub(crate) use server::Server;
+
+use crate::message::Message;
+use crate::roster::RosterHistory;
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
+
+const MAX_QUERY_RANGES: usize = 32;
+/// The listings of one reply share this many entries equally.
+const MAX_LISTED_ENTRIES: usize = 256;
+const MAX_PULL_REFERENCES: usize = 128;
+/// A reply to a pull has up to this many bytes of messages, or one message.
+pub const MAX_PULL_BYTES: usize = 64 << 10;
+
+/// The engine's view of the current state, which follows the durable log. No method waits for a file.
+pub trait StateStore: Send {
+    /// It must precede the deliveries of each added version.
+    fn set_rosters(&mut self, rosters: &RosterHistory);
+
+    /// Returns the entries of `sender` that have not expired at `unix_micros`.
+    fn read_usage(&self, sender: MemberId, unix_micros: u64, subjects: &[&str]) -> SenderUsage;
+
+    /// Lists the ranges of up to `max_count` incomplete senders, from `first_sender` on and then from the first member.
+    fn list_missing_ranges(&self, first_sender: MemberId, max_count: usize) -> Vec<MissingRange>;
+
+    fn contains_entry(&self, reference: MessageRef) -> bool;
+
+    /// The driver passes the result to `Engine::handle_state_result`.
+    fn start_job(&mut self, job: StateJob);
+}
+
+#[derive(Debug, Default)]
+pub struct SenderUsage {
+    /// The last update with a subject that this process has applied.
+    pub last_seq: Seq,
+    pub size: StateSize,
+    /// For each of the requested subjects.
+    pub payload_sizes: Vec<Option<u64>>,
+}
+
+pub enum StateJob {
+    Answer(StateRequest),
+    Apply(Vec<FetchedRange>),
+}
+
+pub enum StateJobResult {
+    /// Without a reply if a read has failed.
+    Answered(Option<StateReply>),
+    Applied,
+}
+
+/// The updates of one sender from `first` to `last` may have entries that this node lacks, or replace some that it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingRange {
+    pub first: Slot,
+    /// It may name a carrier, which is above the originals that it and its predecessors hold.
+    pub last: Seq,
+    /// The requester remembers which subjects the later updates have. A listing must reflect the others.
+    pub min_end: Seq,
+}
+
+/// What a fetch has proven about the part of `range` up to `last`.
+#[derive(Debug)]
+pub struct FetchedRange {
+    pub range: MissingRange,
+    pub last: Seq,
+    /// All entries of that part, in ascending order.
+    pub entries: Vec<MessageRef>,
+    /// The verified originals of those that the store has lacked.
+    pub messages: Vec<Message>,
+    /// Too few members have the range, so these are only the entries that enough of them still hold.
+    pub is_partial: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StatePacket {
+    /// Each has a nonce, which the reply repeats.
+    Request(u32, StateRequest),
+    Reply(u32, StateReply),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateRequest {
+    List(Vec<MissingRange>),
+    Pull(Vec<MessageRef>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateReply {
+    /// One for each range, which is `None` if the responder has not come that far.
+    Listings(Vec<Option<Listing>>),
+    /// The requested originals that are still entries.
+    Messages(Vec<Bytes>),
+}
+
+/// The first entries of a [`MissingRange`], in ascending order. It is complete unless it has [`get_listing_size`] entries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub completeness: Completeness,
+    /// No later update of the sender has removed an entry from this listing.
+    pub end: Seq,
+    pub entries: Vec<ListedEntry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Completeness {
+    Complete,
+    /// See [`FetchedRange::is_partial`].
+    Partial,
+    /// The responder is fetching the range too.
+    Missing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListedEntry {
+    pub seq: Seq,
+    pub id: MessageId,
+    /// That of the encoded original.
+    pub size: u32,
+}
+
+/// Returns the maximal number of entries in each listing of a reply with `range_count` of them.
+pub fn get_listing_size(range_count: usize) -> usize {
+    MAX_LISTED_ENTRIES / range_count.max(1)
+}
+
+impl StatePacket {
+    pub(crate) fn is_within_limits(&self) -> bool {
+        match self {
+            Self::Request(_, StateRequest::List(ranges)) => {
+                ranges.len() <= MAX_QUERY_RANGES && ranges.iter().all(|range| range.first.seq <= range.last)
+            }
+            Self::Request(_, StateRequest::Pull(references)) => references.len() <= MAX_PULL_REFERENCES,
+            Self::Reply(_, StateReply::Listings(listings)) => listings.len() <= MAX_QUERY_RANGES,
+            Self::Reply(_, StateReply::Messages(messages)) => messages.len() <= MAX_PULL_REFERENCES,
+        }
+    }
+}

@@ -1,0 +1,138 @@
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Sender, channel};
+use std::time::Duration;
+
+use super::*;
+use crate::message::{AttributeValues, Content, Draft};
+use crate::recorded::RecordedUpdates;
+use crate::sample::Samples;
+use crate::test_support::{create_key, create_roster, create_signed_roster, create_slot};
+use crate::verify::BatchVerifier;
+
+const MEMBER_COUNT: u16 = 600;
+const SENDER: u16 = 7;
+
+fn create_range() -> MissingRange {
+    let last = create_slot(SENDER, 1, 900).seq;
+    MissingRange { first: Slot { sender: MemberId(SENDER), seq: Seq(0) }, last, min_end: last }
+}
+
+fn sign_entry(index: u32, payload: &str) -> Message {
+    let attributes = AttributeValues { subject: Some(&index.to_string()), ..Default::default() }.encode().unwrap();
+    let content = Content { attributes, payload: payload.to_owned().into(), ..Content::default() };
+    let prev = Some(MessageRef { slot: create_slot(SENDER, 1, index - 1), id: MessageId::default() });
+    Draft { slot: create_slot(SENDER, 1, index), prev, content, ..Draft::default() }.sign(&create_key(SENDER)).unwrap()
+}
+
+fn create_listing(completeness: Completeness, messages: &[&Message]) -> Listing {
+    let to_entry = |message: &&Message| ListedEntry {
+        seq: message.header().slot().seq,
+        id: message.header().id(),
+        size: message.bytes().len() as u32,
+    };
+    Listing { completeness, end: create_range().last, entries: messages.iter().map(to_entry).collect() }
+}
+
+/// Lacks one range, and holds no entry.
+struct EmptyStore(Sender<StateJob>);
+
+impl StateStore for EmptyStore {
+    fn set_rosters(&mut self, _: &RosterHistory) {}
+
+    fn read_usage(&self, _: MemberId, _: u64, _: &[&str]) -> SenderUsage {
+        SenderUsage::default()
+    }
+
+    fn list_missing_ranges(&self, _: MemberId, _: usize) -> Vec<MissingRange> {
+        vec![create_range()]
+    }
+
+    fn contains_entry(&self, _: MessageRef) -> bool {
+        false
+    }
+
+    fn start_job(&mut self, job: StateJob) {
+        self.0.send(job).unwrap();
+    }
+}
+
+/// Returns the result of the first successful round within a minute. `respond` gets the responder's rank in the sample.
+fn run_fetch(mut respond: impl FnMut(usize, &StateRequest) -> Option<StateReply>) -> Option<FetchedRange> {
+    let rosters = RosterHistory::new(create_signed_roster(MEMBER_COUNT), &[]).unwrap();
+    let (samples, recorded) = (Samples::new(&create_key(0), rosters.current().roster()), RecordedUpdates::default());
+    let ranks = BTreeMap::from_iter(samples.voters().iter().enumerate().map(|(rank, voter)| (voter.member, rank)));
+    let (mut fetch, (sender, jobs)) = (Fetch::new(Box::new(BatchVerifier::new([0; 32])), 0), channel());
+    let mut store = EmptyStore(sender);
+    (0..600).find_map(|step| {
+        let now = Duration::from_millis(100 * step);
+        fetch.advance_round(&mut FetchContext { now, store: &mut store, samples: &samples, recorded: &recorded });
+        for (peer, nonce, request) in std::mem::take(&mut fetch.requests) {
+            respond(ranks[&peer], &request)
+                .into_iter()
+                .for_each(|reply| fetch.handle_reply(&rosters, peer, nonce, reply));
+        }
+        if let Ok(StateJob::Apply(mut ranges)) = jobs.try_recv() { ranges.pop() } else { None }
+    })
+}
+
+fn answer_request(request: &StateRequest, listing: Listing, messages: &[&Message]) -> Option<StateReply> {
+    Some(match request {
+        StateRequest::List(_) => StateReply::Listings(vec![Some(listing)]),
+        StateRequest::Pull(_) => StateReply::Messages(messages.iter().map(|message| message.bytes().clone()).collect()),
+    })
+}
+
+#[test]
+fn hostile_fifth_of_the_sample_cannot_add_omit_or_alter_an_entry() {
+    let [first, second, replaced, other_version] =
+        [(1, "closed"), (5, "closed"), (3, "replaced"), (5, "open")].map(|(index, payload)| sign_entry(index, payload));
+    let alter_byte = |message: &Message, index: usize| {
+        let mut bytes = message.bytes().to_vec();
+        bytes[index] ^= 1;
+        Message::decode(bytes.into()).unwrap()
+    };
+    let (honest, forged) = ([&first, &second], [alter_byte(&first, 0), alter_byte(&second, second.bytes().len() - 1)]);
+    let flood = Vec::from_iter((1..=MAX_LISTED_ENTRIES as u32).map(|index| sign_entry(index, "flood")));
+    let attacks: [(&[&Message], Option<&[&Message]>); 5] = [
+        (&[], None),
+        (&[&first, &replaced, &other_version], Some(&[&replaced, &other_version])),
+        (&honest, Some(&[&forged[0], &forged[1], &replaced])),
+        (&honest, None),
+        (&Vec::from_iter(&flood), None),
+    ];
+    for (listed, served) in attacks {
+        let fetched = run_fetch(|rank, request| match (rank % 5, request) {
+            (0, StateRequest::Pull(_)) if served.is_none() => None,
+            (0, _) => {
+                answer_request(request, create_listing(Completeness::Complete, listed), served.unwrap_or_default())
+            }
+            _ => answer_request(request, create_listing(Completeness::Complete, &honest), &honest),
+        });
+        let FetchedRange { last, messages, is_partial, .. } = fetched.unwrap();
+        assert_eq!((last, messages, is_partial), (create_range().last, vec![first.clone(), second.clone()], false));
+    }
+}
+
+#[test]
+fn listings_count_only_from_members_that_have_the_range_and_are_not_ahead() {
+    let entry = sign_entry(1, "closed");
+    let run = |create_other: &dyn Fn(usize) -> Option<Listing>| {
+        run_fetch(|rank, request| match rank % 10 {
+            0 => answer_request(request, create_listing(Completeness::Complete, &[&entry]), &[&entry]),
+            _ => answer_request(request, create_other(rank)?, &[]),
+        })
+    };
+    let ahead = Listing { end: Seq(u64::MAX), ..create_listing(Completeness::Complete, &[]) };
+    assert!(run(&|_| Some(ahead.clone())).is_none());
+    // The silent members may have the range.
+    assert!(run(&|rank| (rank % 2 == 1).then(|| create_listing(Completeness::Missing, &[]))).is_none());
+    let fetched = run(&|_| Some(create_listing(Completeness::Missing, &[]))).unwrap();
+    assert!(fetched.is_partial && fetched.entries.is_empty());
+}
+
+#[test]
+fn limits_are_shares_of_one_total() {
+    let limits = [4, 3000].map(|member_count| compute_limit(&create_roster(member_count), MemberId(1)));
+    let expected = [(125_000, 256 << 20), (166, 1_431_395)];
+    assert_eq!(limits, expected.map(|(entry_count, payload_bytes)| StateSize { entry_count, payload_bytes }));
+}

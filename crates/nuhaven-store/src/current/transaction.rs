@@ -1,0 +1,185 @@
+//! The rules by which records, gaps and fetched ranges change the current state. Each change goes to the table and to one block.
+
+use std::borrow::Cow;
+
+use nuhaven_proto::current_state::{FetchedRange, compute_limit};
+use nuhaven_proto::message::Header;
+use nuhaven_proto::roster::RosterHistory;
+use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
+
+use super::files::{BlockBuilder, EntryNotes};
+use super::table::{Change, FetchProgress, IndexEntry, Status, Summary, Table};
+use super::transitions::Transitions;
+use crate::{Delivery, Reader};
+
+pub struct Transaction<'a> {
+    pub table: &'a mut Table,
+    pub block: &'a mut BlockBuilder,
+    pub transitions: &'a mut Transitions,
+    pub reader: &'a Reader,
+    pub rosters: &'a RosterHistory,
+}
+
+/// Returns the highest original of `sender` that the durable log has recorded.
+pub fn get_recorded_end(reader: &Reader, sender: MemberId) -> Seq {
+    reader.shared.state.read().log.recorded.get_chains(sender).last().map_or(Seq(0), |chain| chain.last.seq)
+}
+
+pub fn create_progress(reader: &Reader, sender: MemberId) -> FetchProgress {
+    FetchProgress { first: Seq(0), min_end: get_recorded_end(reader, sender), updated_subjects: Default::default() }
+}
+
+impl Transaction<'_> {
+    pub fn apply_change(&mut self, change: Change<'_>) {
+        self.block.add_change(&change);
+        self.table.apply_change(change);
+    }
+
+    pub fn is_revoked(&self, sender: MemberId) -> bool {
+        self.rosters.current().roster().members.get(sender.index()).is_some_and(|member| member.is_revoked)
+    }
+
+    /// Applies the record before `position`. The result depends only on the sender's updates and their rosters, and on no clock.
+    pub fn apply_record(&mut self, position: u64, Delivery { header, payload, notes }: Delivery) {
+        let (Slot { sender, seq }, values) = (header.origin_slot(), header.attribute_values());
+        let Some(subject) = values.subject.filter(|_| !self.is_revoked(sender)) else { return };
+        let (subject_hash, timestamp_micros) = (self.table.hasher.hash_subject(subject), header.timestamp_micros());
+        while let Some(expired_seq) = { self.table.get_sender(sender).iter_expired(timestamp_micros).next() } {
+            self.apply_change(Change::Remove(sender, expired_seq));
+        }
+        let table = self.table.get_sender(sender);
+        let (previous_size, version) = (table.size, seq.roster_version());
+        let limit = table.limit.filter(|(limit_version, _)| *limit_version == version).map_or_else(
+            || compute_limit(self.rosters.get(version).unwrap_or(self.rosters.current().roster()), sender).add_margin(),
+            |(_, limit)| limit,
+        );
+        (table.limit, table.last_seq) = (Some((version, limit)), seq.max(table.last_seq));
+        if let Some(fetch) = &mut table.fetch {
+            if fetch.updated_subjects.len() as u64 >= limit.entry_count {
+                *fetch = FetchProgress { first: fetch.first, ..create_progress(self.reader, sender) };
+            }
+            fetch.updated_subjects.insert(subject_hash);
+        }
+        let previous = table.find_entry(subject_hash);
+        // Only a `late` record is below the entry of its subject.
+        if previous.is_some_and(|previous| previous.seq > seq) {
+            return;
+        }
+        let summary = Summary::new(&header, &values);
+        if let Some(previous) = previous.filter(|previous| !previous.summary.is_equivalent(&summary)) {
+            self.transitions.push_transition(position, sender, previous);
+        }
+        match previous.map(|previous| previous.seq) {
+            _ if values.is_current_at(timestamp_micros) => {
+                self.insert_entry(&(position, notes), &header, &payload.unwrap_or_default());
+            }
+            Some(previous_seq) => self.apply_change(Change::Remove(sender, previous_seq)),
+            None => {}
+        }
+        while let table = self.table.get_sender(sender)
+            && table.size.has_outgrown(previous_size, limit)
+            && let Some(evicted_seq) = table.select_eviction()
+        {
+            self.apply_change(Change::Remove(sender, evicted_seq));
+        }
+    }
+
+    fn insert_entry(&mut self, notes: &EntryNotes, header: &Header, payload: &[u8]) {
+        let (original, values) = (header.is_carrier().then(|| header.to_original()), header.attribute_values());
+        let original = original.as_ref().unwrap_or(header);
+        let entry = IndexEntry {
+            seq: original.slot().seq,
+            id: original.id(),
+            subject: values.subject.unwrap_or_default().into(),
+            expires_micros: values.expires_micros.unwrap_or(u64::MAX),
+            payload_size: payload.len() as u32,
+            message_size: original.message_size() as u32,
+            is_fetched: notes.0 == 0,
+            summary: Summary::new(header, &values),
+            location: self.block.add_message(notes, header, payload),
+        };
+        self.apply_change(Change::Insert(original.slot().sender, Cow::Owned(entry)));
+    }
+
+    /// Makes the entries of a sender up to `last` subject to a fetch.
+    pub fn mark_missing(&mut self, Slot { sender, seq: last }: Slot) {
+        if !self.is_revoked(sender) {
+            let table = self.table.get_sender(sender);
+            let status = Status { last_missing: table.status.last_missing.max(Some(last)), ..table.status };
+            table.fetch = Some(create_progress(self.reader, sender));
+            self.apply_change(Change::Status(sender, status));
+        }
+    }
+
+    pub fn remove_damaged_entry(&mut self, slot: Slot) {
+        tracing::warn!(?slot, "an entry of the current state is damaged and will be fetched from peers");
+        self.apply_change(Change::Remove(slot.sender, slot.seq));
+        self.mark_missing(slot);
+    }
+
+    /// Has no effect if the missing range has changed since the fetch asked for it.
+    pub fn apply_fetched_range(&mut self, fetched: FetchedRange, unix_micros: u64) {
+        let FetchedRange { range, mut last, entries, messages, is_partial } = fetched;
+        let (sender, hasher) = (range.first.sender, self.table.hasher);
+        if self.table.get_missing_range(sender) != Some(range) {
+            return;
+        }
+        // An entry that the fetch did not pull may have been evicted or found damaged since. One that an update has replaced
+        // is absent from the next listings.
+        let is_absent = |reference: &&MessageRef| {
+            self.table.find_entry(**reference).is_none()
+                && messages.binary_search_by_key(*reference, |message| message.header().reference()).is_err()
+        };
+        match entries.iter().find(is_absent).map(|absent| absent.slot.seq) {
+            Some(seq) if seq == range.first.seq => return,
+            Some(seq) => last = Seq(seq.0 - 1),
+            None => {}
+        }
+        let table = self.table.get_sender(sender);
+        let mut progress = table.fetch.take().expect("a missing range has a progress");
+        let is_updated = |subject: &str| progress.updated_subjects.contains(&hasher.hash_subject(subject));
+        let is_replaced = |entry: &IndexEntry| {
+            let reference = MessageRef { slot: Slot { sender, seq: entry.seq }, id: entry.id };
+            entries.binary_search(&reference).is_err() && !is_updated(&entry.subject)
+        };
+        let replaced = table.entries.range(range.first.seq..=last).filter(|(_, entry)| is_replaced(entry));
+        for seq in Vec::from_iter(replaced.map(|(seq, _)| *seq)) {
+            self.apply_change(Change::Remove(sender, seq));
+        }
+        for message in messages.iter().filter(|message| message.header().slot().seq <= last) {
+            let (header, table) = (message.header(), self.table.get_sender(sender));
+            let Some(subject) = header.attribute_values().subject.filter(|subject| !is_updated(subject)) else {
+                continue;
+            };
+            if table.find_entry(hasher.hash_subject(subject)).is_none_or(|entry| entry.seq < header.slot().seq) {
+                let unverified_links = (0..header.links().len()).fold(0, |mask, index| mask | 1 << index);
+                let notes =
+                    DeliveryNotes { delivered_at_micros: unix_micros, unverified_links, ..DeliveryNotes::default() };
+                self.insert_entry(&(0, notes), header, &message.payload());
+            }
+        }
+        let (table, is_complete) = (self.table.get_sender(sender), last == range.last);
+        if is_partial {
+            tracing::warn!(%sender, "too few members have this sender's pruned updates, so its current state may lack some");
+        }
+        let status = Status {
+            last_missing: table.status.last_missing.filter(|_| !is_complete),
+            last_partial: table.status.last_partial.max(is_partial.then_some(last)),
+        };
+        progress.first = Seq(last.0.saturating_add(1));
+        table.fetch = (!is_complete).then_some(progress);
+        self.apply_change(Change::Status(sender, status));
+    }
+
+    /// Removes the entries of the revoked members.
+    pub fn remove_revoked_senders(&mut self) {
+        for sender in Vec::from_iter(self.table.senders.keys().copied().filter(|&sender| self.is_revoked(sender))) {
+            for seq in Vec::from_iter(self.table.get_sender(sender).entries.keys().copied()) {
+                self.apply_change(Change::Remove(sender, seq));
+            }
+            self.apply_change(Change::Status(sender, Status::default()));
+            self.table.senders.remove(&sender);
+        }
+    }
+}
