@@ -48,8 +48,7 @@ fn own_update_after_a_partition_does_not_wait_for_the_backlog() {
 }
 
 #[test]
-#[should_panic(expected = "known issue F9:")]
-fn known_issue_f9_own_update_after_a_restart_does_not_wait_for_the_backlog() {
+fn own_update_after_a_restart_does_not_wait_for_the_backlog() {
     let latency_ms = measure_own_update_latency(Kill, Restart);
-    assert!(latency_ms < 5000, "known issue F9: latency_ms {latency_ms}");
+    assert!(latency_ms < 3000, "latency_ms {latency_ms}");
 }

@@ -61,7 +61,7 @@ impl Sender for Engine {
 
     fn get_progress(&self) -> Progress {
         Progress {
-            state: self.state(),
+            state: self.get_sender_state(),
             durable_batch: self.durable_batch(),
             is_history_known: self.is_history_known(),
             can_send: self.get_send_error().is_none(),

@@ -9,7 +9,7 @@ use crate::flow::Allowances;
 use crate::message::Header;
 use crate::repair::Queries;
 use crate::sample::Voter;
-use crate::sync::{Progress, Recovery};
+use crate::sync::{HintRound, Progress, Recovery};
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Packet, Probe, ProbeReply, StreamKind, Target};
 
@@ -219,11 +219,15 @@ impl Engine {
             recovery.may_vote = true;
             self.broadcast.mark_all_changed();
         }
+        if !recovery.may_sign && !pending.is_empty() && self.has_own_deliveries() {
+            let hints = self.list_hints(|_, sender| sender == self.member_id);
+            recovery.may_sign = self.poll_hint_round(&mut recovery.own_hints, hints);
+        }
         let unrecovered = pending.iter().filter(|_| recovery.may_vote).chain(&awaiting);
         self.broadcast.set_unrecovered_senders(unrecovered.map(|slot| slot.sender).collect());
         recovery.final_batch = recovery.final_batch.filter(|_| is_complete);
         if is_complete && recovery.final_batch.is_none() {
-            let hints = self.list_hints(None);
+            let hints = self.list_hints(|_, _| true);
             if self.poll_hints(&mut recovery, true, hints) {
                 recovery.final_batch = Some(self.durability.log().request_sync());
             }
@@ -235,6 +239,8 @@ impl Engine {
         }
         tracing::info!(delivered_messages = self.counters.delivered_messages, "recovery is complete");
         self.broadcast.mark_all_changed();
+        // A fence that started during the recovery lacks this node's own promise.
+        self.proposer.expedite_retry(self.member_id);
         // A first publish then needs no handshake.
         self.liveness.request_probes(self.relay.list_usual_roots());
     }
@@ -253,8 +259,18 @@ impl Engine {
         recovery.start_hints(are_targets_delivered);
         let claimed_tips = recovery.claimed_tips.get_or_insert_with(|| self.list_claimed_tips());
         self.add_vote_hints(claimed_tips, &mut hints);
+        recovery.final_batch.is_some() || self.poll_hint_round(&mut recovery.hints, hints)
+    }
+
+    /// Pulls the `hints` that are due. Returns true when `round` is complete.
+    fn poll_hint_round(&mut self, round: &mut HintRound, hints: BTreeMap<MemberId, Vec<Slot>>) -> bool {
         let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;
-        recovery.poll_hints(self.now.monotonic, response_time, hints).map(|hints| self.pull_hints(hints)).is_none()
+        round.poll_hints(self.now.monotonic, response_time, hints).map(|hints| self.pull_hints(hints)).is_none()
+    }
+
+    /// Returns whether this node has recovered as far as its own fence needs.
+    pub(super) fn may_sign(&self) -> bool {
+        self.recovery.as_ref().is_none_or(|recovery| recovery.may_sign)
     }
 
     /// Returns whether this node has delivered the own messages that an honest member has reported.
@@ -263,11 +279,13 @@ impl Engine {
         !own_targets.any(|target| is_delivery_awaited(&self.broadcast, &self.queries, self.member_id, target))
     }
 
-    /// Lists the messages that single members have delivered.
-    fn list_hints(&self, only_member: Option<MemberId>) -> BTreeMap<MemberId, Vec<Slot>> {
+    /// Lists the messages that single members have delivered. `is_selected` takes that member and the sender.
+    fn list_hints(&self, is_selected: impl Fn(MemberId, MemberId) -> bool) -> BTreeMap<MemberId, Vec<Slot>> {
         let (broadcast, mut hints) = (&self.broadcast, BTreeMap::<_, Vec<_>>::new());
-        let is_listed = |member| member != self.member_id && only_member.is_none_or(|only| only == member);
-        for (member, chain, ends) in self.binder.list_claims().filter(|&(member, ..)| is_listed(member)) {
+        let is_listed = |member, sender| member != self.member_id && is_selected(member, sender);
+        for (member, chain, ends) in
+            self.binder.list_claims().filter(|&(member, chain, _)| is_listed(member, chain.sender))
+        {
             let first_index = broadcast.frontier().get_next_index(chain).max(broadcast.get_ends(chain).voted);
             let slots = (first_index..ends.delivered).take(16 * MAX_PULL_TARGETS).map(|index| chain.with_index(index));
             let room = MAX_HINTS_PER_MEMBER.saturating_sub(hints.get(&member).map_or(0, Vec::len));
@@ -279,7 +297,7 @@ impl Engine {
 
     /// For a member that was unreachable during the recovery.
     pub(super) fn pull_hints_of(&mut self, member: MemberId) {
-        let hints = self.list_hints(Some(member));
+        let hints = self.list_hints(|claimant, _| claimant == member);
         self.pull_hints(hints);
     }
 

@@ -165,7 +165,7 @@ impl Engine {
         } else if self.proposer.has_accept_quorum() {
             self.run_publisher(|publisher, context| publisher.finish_accept(context));
         }
-        if self.get_send_error().is_some() || self.recovery.is_some() {
+        if self.get_send_error().is_some() || !self.may_sign() {
             return;
         }
         if let Some(damaged) = self.publisher.get_damaged_original() {

@@ -70,7 +70,8 @@ impl Engine {
         if status.is_none_or(|status| status.is_provisional) {
             self.request_fence();
         }
-        if status.is_some() || self.is_history_known() { Ok(status) } else { Err(PublishError::HistoryUnknown) }
+        let is_final = self.is_history_known() && self.recovery.is_none();
+        if status.is_some() || is_final { Ok(status) } else { Err(PublishError::HistoryUnknown) }
     }
 
     /// Lists the failed, then the pending and then the queued updates, each oldest first.
@@ -125,6 +126,7 @@ impl Engine {
             is_overloaded: self.is_overloaded(),
             is_disconnected: self.liveness.is_disconnected(),
             is_recovering: self.recovery.is_some(),
+            may_sign: self.may_sign(),
             quorum_version: self.confirmation.quorum_version,
             idle_latency: estimate_idle_latency(
                 self.liveness.median_round_trip_time(),
@@ -168,7 +170,7 @@ impl Engine {
     }
 
     pub(super) fn send_own_messages(&mut self, queues: &dyn SendQueues) {
-        if !self.publisher.has_work() || self.recovery.is_some() {
+        if !self.publisher.has_work() || !self.may_sign() {
             return;
         }
         self.update_quorum_version();

@@ -54,6 +54,14 @@ impl Engine {
         }
     }
 
+    /// The state for publishing. A node that recovers only other senders' messages already signs.
+    pub fn get_sender_state(&self) -> NodeState {
+        match self.state() {
+            NodeState::Recovering if self.may_sign() && !self.liveness.is_disconnected() => NodeState::Ready,
+            state => state,
+        }
+    }
+
     pub fn get_status(&self) -> Status {
         let (now, (outbox_messages, outbox_bytes)) = (self.now.monotonic, self.publisher.get_outbox_size());
         let (lag, backlog_messages) = self.compute_lag();

@@ -98,7 +98,7 @@ pub enum Deletion {
 pub enum PublishError {
     #[error(transparent)]
     Invalid(#[from] MessageError),
-    #[error("the node is recovering and signs nothing until it has caught up")]
+    #[error("the node is recovering, and lacks its own history or a cited update")]
     Recovering,
     #[error("the node has not yet learned from a quorum which updates this member has published")]
     HistoryUnknown,

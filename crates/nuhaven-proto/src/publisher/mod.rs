@@ -84,7 +84,10 @@ pub struct Context<'a> {
     /// Whether this node's CPU, disk or link has no spare capacity.
     pub is_overloaded: bool,
     pub is_disconnected: bool,
+    /// The log may lack other senders' updates, so an unknown link proves nothing.
     pub is_recovering: bool,
+    /// Whether the recovery is complete for this member's own slots.
+    pub may_sign: bool,
     /// The highest roster version that a quorum is known to hold.
     pub quorum_version: u16,
 }

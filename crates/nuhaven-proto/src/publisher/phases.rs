@@ -30,7 +30,7 @@ const ABANDON_TIMEOUT: Duration = Duration::from_mins(10);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Phase {
-    /// Waits for the end of the recovery, and then for `start_at` or a request.
+    /// Waits for the recovery of the own slots, and then for `start_at` or a request.
     Starting {
         start_at: Option<Duration>,
     },
@@ -74,7 +74,7 @@ impl Publisher {
             self.voting_time += elapsed.min(Duration::from_secs(1));
         }
         self.merge_fetched_updates(context);
-        if context.is_recovering || self.check_signing_key(context.rosters, context.evidence).is_err() {
+        if !context.may_sign || self.check_signing_key(context.rosters, context.evidence).is_err() {
             return;
         }
         if let Phase::Starting { start_at } = &mut self.phase {

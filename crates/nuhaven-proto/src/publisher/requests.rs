@@ -69,14 +69,15 @@ impl Publisher {
     /// Returns why this node cannot accept `update` now or at all.
     pub fn check_new_update(&self, context: &mut Context<'_>, update: &NewUpdate) -> Result<(), PublishError> {
         self.check_signing_key(context.rosters, context.evidence)?;
-        if context.is_recovering && !update.may_queue {
+        let must_wait = !context.may_sign || context.is_disconnected || update.unknown_link.is_some();
+        if context.is_recovering && must_wait && !update.may_queue {
             return Err(PublishError::Recovering);
         }
         // The fence checks the keys of the updates that are queued until then.
         self.tip.map_or(Ok(()), |_| self.check_horizon(context.log, &update.request))?;
         // This refusal says that nothing was published, so it must follow that check.
         match update.unknown_link {
-            Some(id) if self.is_history_known => return Err(PublishError::UnknownLink(id)),
+            Some(id) if self.is_history_known && !context.is_recovering => return Err(PublishError::UnknownLink(id)),
             Some(_) if !update.may_queue => return Err(PublishError::HistoryUnknown),
             _ => {}
         }
@@ -128,7 +129,7 @@ impl Publisher {
             (context.now.monotonic, context.limits, self.get_outbox_size());
         let outbox_cost = (message_count as f64 * limits.get_cost(0)).max(byte_count as f64);
         let is_refused = !context.is_disconnected
-            && !context.is_recovering
+            && context.may_sign
             && now < self.limited_until
             && outbox_cost >= OVERLOAD_WINDOW_COUNT * self.flight.get_window_size(now, limits)
             && !self.overload_bucket.try_take(now, OVERLOAD_RATE, limits.get_cost(payload_size));

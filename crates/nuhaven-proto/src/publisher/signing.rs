@@ -89,7 +89,7 @@ impl Publisher {
         let unknown_link = self.resolve_links(context.log, context.recorded, &mut request.links);
         let links = match unknown_link {
             // It may name an update that this node has yet to get back from its peers.
-            Some(_) if !self.is_history_known => return false,
+            Some(_) if !self.is_history_known || context.is_recovering => return false,
             Some(id) => Err(FailureCause::UnknownLink(id)),
             None => self.poll_links(context, &request, Some(accepted_at.unwrap_or_default())),
         };

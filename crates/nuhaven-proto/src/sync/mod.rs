@@ -16,12 +16,12 @@ mod transit;
 pub use confirmation::RosterConfirmation;
 pub use following::{Following, Progress};
 pub use liveness::{Demand, Liveness};
-pub use recovery::Recovery;
+pub use recovery::{HintRound, Recovery};
 pub use transit::TransitDelays;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
-    /// Casts no vote and signs nothing.
+    /// Casts no vote, and signs nothing until it has its own messages.
     Recovering,
     Voting,
     /// Sends and counts no vote frames, has no children, and decides from its committee's delivery reports.

@@ -1,4 +1,4 @@
-//! The phases of a start. A process cannot tell a restart from a restored or empty disk, so before it votes or fences:
+//! The phases of a start. A process cannot tell a restart from a restored or empty disk, so before it votes or answers a fence:
 //!
 //! 1. A quorum of its sample sends its whole state.
 //! 2. It delivers what an honest member reported as delivered.
@@ -6,6 +6,7 @@
 //! 4. The result is on disk, and so readable by clients.
 //!
 //! If phase 2 waits only for pruned history, the process fetches what single members vote for, and then already votes.
+//! If it waits only for other senders' messages, the process runs phase 3 for its own, and then already fences and signs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,21 +25,31 @@ pub struct Recovery {
     targets: Option<Vec<Slot>>,
     /// Phase 2 was complete when phase 3 last started.
     were_targets_delivered: bool,
-    hints_started_at: Option<Duration>,
-    hints_sent_at: Option<Duration>,
-    hint_attempts: BTreeMap<(MemberId, Slot), u8>,
+    pub hints: HintRound,
+    /// Phase 3 for this member's own slots.
+    pub own_hints: HintRound,
     /// The unbound votes at the start of phase 3. An earlier process of this node has voted for no later message.
     pub claimed_tips: Option<Vec<(MemberId, Slot)>>,
     pub final_batch: Option<u64>,
     /// Set once every pending target of phase 2 waits for pruned history.
     pub may_vote: bool,
+    /// Set once phases 2 and 3 are complete for this member's own slots.
+    pub may_sign: bool,
+}
+
+/// One run of phase 3.
+#[derive(Default)]
+pub struct HintRound {
+    started_at: Option<Duration>,
+    sent_at: Option<Duration>,
+    attempt_counts: BTreeMap<(MemberId, Slot), u8>,
 }
 
 impl Recovery {
     /// Phase 3 runs in full once phase 2 is complete, even if it has already run while that waited for pruned history.
     pub fn start_hints(&mut self, are_targets_delivered: bool) {
         if std::mem::replace(&mut self.were_targets_delivered, are_targets_delivered) != are_targets_delivered {
-            (self.hints_started_at, self.hints_sent_at, self.hint_attempts, self.claimed_tips) = Default::default();
+            (self.hints, self.claimed_tips) = Default::default();
         }
     }
 
@@ -63,7 +74,9 @@ impl Recovery {
         }
         !self.targets.get_or_insert_with(list_targets).iter().any(|&target| is_pending(target))
     }
+}
 
+impl HintRound {
     /// Returns which of the slots to request from their members now, or `None` when phase 3 is complete.
     /// The deadlines follow `response_time`, which falls by seconds when a congested link recovers.
     pub fn poll_hints(
@@ -72,21 +85,18 @@ impl Recovery {
         response_time: Duration,
         mut hints: BTreeMap<MemberId, Vec<Slot>>,
     ) -> Option<BTreeMap<MemberId, Vec<Slot>>> {
-        if hints.is_empty()
-            || self.final_batch.is_some()
-            || now >= *self.hints_started_at.get_or_insert(now) + HINT_TIMEOUT + response_time
-        {
+        if hints.is_empty() || now >= *self.started_at.get_or_insert(now) + HINT_TIMEOUT + response_time {
             return None;
         }
-        if self.hints_sent_at.is_some_and(|sent_at| now < sent_at + response_time) {
+        if self.sent_at.is_some_and(|sent_at| now < sent_at + response_time) {
             return Some(BTreeMap::new());
         }
         hints.retain(|&member, slots| {
-            let attempt_count = self.hint_attempts.entry((member, slots[0])).or_default();
+            let attempt_count = self.attempt_counts.entry((member, slots[0])).or_default();
             *attempt_count += 1;
             *attempt_count <= MAX_HINT_ATTEMPTS
         });
-        self.hints_sent_at = Some(now);
+        self.sent_at = Some(now);
         (!hints.is_empty()).then_some(hints)
     }
 }
@@ -98,18 +108,18 @@ mod tests {
 
     #[test]
     fn liar_delays_the_recovery_by_two_attempts() {
-        let (mut recovery, response_time) = (Recovery::default(), Duration::from_millis(100));
+        let (mut round, response_time) = (HintRound::default(), Duration::from_millis(100));
         let hints = BTreeMap::from([(MemberId(1), vec![create_slot(2, 1, 0)])]);
-        let results = [0, 1, 2].map(|step| recovery.poll_hints(response_time * step, response_time, hints.clone()));
+        let results = [0, 1, 2].map(|step| round.poll_hints(response_time * step, response_time, hints.clone()));
         assert_eq!(results, [Some(hints.clone()), Some(hints), None]);
     }
 
     #[test]
     fn hint_deadlines_follow_a_falling_response_time() {
-        let (mut recovery, response_time) = (Recovery::default(), Duration::from_millis(300));
+        let (mut round, response_time) = (HintRound::default(), Duration::from_millis(300));
         let create_hints = |index| BTreeMap::from([(MemberId(1), vec![create_slot(1, 1, index)])]);
-        assert_eq!(recovery.poll_hints(Duration::ZERO, 10 * response_time, create_hints(0)), Some(create_hints(0)));
-        assert_eq!(recovery.poll_hints(response_time, response_time, create_hints(1)), Some(create_hints(1)));
-        assert_eq!(recovery.poll_hints(HINT_TIMEOUT + response_time, response_time, create_hints(2)), None);
+        assert_eq!(round.poll_hints(Duration::ZERO, 10 * response_time, create_hints(0)), Some(create_hints(0)));
+        assert_eq!(round.poll_hints(response_time, response_time, create_hints(1)), Some(create_hints(1)));
+        assert_eq!(round.poll_hints(HINT_TIMEOUT + response_time, response_time, create_hints(2)), None);
     }
 }
