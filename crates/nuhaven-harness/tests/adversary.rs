@@ -218,7 +218,7 @@ fn predicted_echoes_cause_no_false_pull_from_an_honest_node() {
     let (publication_counts, mut simulation) =
         (scenario.count_publications(), Simulation::new(scenario.clone(), Options::default()).unwrap());
     simulation.set_packet_filter(Some(Box::new(move |packet| {
-        if let (Class::Control, Some(Packet::Pull(targets))) = (packet.class, Packet::decode(&packet.bytes))
+        if let (Class::Control, Some(Packet::Pull(targets, _))) = (packet.class, Packet::decode(&packet.bytes))
             && scenario.is_honest(packet.receiver.index())
         {
             assert!(targets.iter().all(|target| target.slot.index() < publication_counts[target.slot.sender.index()]));

@@ -326,7 +326,7 @@ impl Context {
             Packet::FrameRequest(request) => self.transmits.extend(self.votes.handle_request(peer, request)),
             Packet::Attach => _ = self.children.insert(peer),
             Packet::Detach => _ = self.children.remove(&peer),
-            Packet::Pull(targets) => {
+            Packet::Pull(targets, _) => {
                 let messages = targets.iter().filter_map(|target| self.served_messages.get(&target.slot));
                 self.serve_messages(peer, messages.cloned().collect());
             }

@@ -139,7 +139,7 @@ impl Equivocations {
     /// Answers for the started attempts. Returns true if nothing else needs `request`.
     pub fn handle_request(&self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
         match request {
-            Packet::Pull(targets) => {
+            Packet::Pull(targets, _) => {
                 let requested = targets.iter().filter_map(|target| self.started.get(&target.slot));
                 let messages = requested.map(|equivocation| equivocation.get_version(peer).clone()).collect();
                 context.serve_messages(peer, messages);

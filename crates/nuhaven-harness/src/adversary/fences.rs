@@ -109,7 +109,7 @@ pub struct FalseReplies {
 
 impl Attack for FalseReplies {
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
-        if let Packet::Pull(targets) = request {
+        if let Packet::Pull(targets, _) = request {
             let own_target = targets.first().filter(|target| target.slot.sender == peer);
             let messages = Vec::from_iter(own_target.map(|target| forge_message(context, target.slot)));
             context.serve_messages(peer, messages);
@@ -151,7 +151,7 @@ fn send_false_claims(context: &mut Context, peer: MemberId, signed: SignedReques
 
 impl Attack for UnservedProposals {
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
-        if matches!(request, Packet::Pull(targets) if targets.iter().any(|target| target.slot.sender == peer)) {
+        if matches!(request, Packet::Pull(targets, _) if targets.iter().any(|target| target.slot.sender == peer)) {
             context.counters.increment("withheld_proposals");
         }
         let Some(&FencePacket::Request(signed)) = get_fence_packet(request) else { return false };

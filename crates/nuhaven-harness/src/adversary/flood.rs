@@ -99,7 +99,7 @@ pub fn send_pull(context: &mut Context) {
     headers.sort_by_key(|header| Reverse(header.payload_size()));
     let targets =
         headers.iter().take(MAX_PULL_TARGETS).map(|header| Target { slot: header.slot(), id: None }).collect();
-    let request = Packet::Pull(targets);
+    let request = Packet::Pull(targets, u32::MAX);
     for _ in 0..RECIPIENT_COUNT {
         let victim = context.choose_victim();
         context.counters.increment("flood_pulls");

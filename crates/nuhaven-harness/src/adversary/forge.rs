@@ -70,7 +70,7 @@ impl Attack for ForgedSignatures {
     }
 
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
-        if let Packet::Pull(targets) = request
+        if let Packet::Pull(targets, _) = request
             && let Some(target) = targets.first()
         {
             let message = forge_message(context, target.slot);

@@ -120,7 +120,7 @@ impl Attack for FalseFloors {
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
         let reply = match request {
             Packet::Query(slots) => Packet::Answers(slots.iter().map(|&slot| create_false_floor(peer, slot)).collect()),
-            Packet::Pull(targets) => Packet::Unavailable(targets.iter().map(|target| target.slot).collect()),
+            Packet::Pull(targets, _) => Packet::Unavailable(targets.iter().map(|target| target.slot).collect()),
             Packet::FrameRequest(request) if request.since.number == 0 => {
                 context.send_votes(peer, &VoteBatch::new(Vec::new(), Votes::NONE, Binding::Tag));
                 return true;

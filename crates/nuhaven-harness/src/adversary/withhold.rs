@@ -91,7 +91,7 @@ impl Attack for FirstEcho {
     }
 
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
-        let Packet::Pull(targets) = request else { return false };
+        let Packet::Pull(targets, _) = request else { return false };
         context.counters.increment("withheld_pulls");
         let slots: Vec<_> = targets.iter().map(|target| target.slot).collect();
         let is_requested = |message: &&Message| slots.contains(&message.header().slot());
@@ -145,7 +145,7 @@ impl Attack for SelectiveService {
     }
 
     fn handle_request(&mut self, context: &mut Context, _peer: MemberId, request: &Packet) -> bool {
-        let Packet::Pull(targets) = request else { return false };
+        let Packet::Pull(targets, _) = request else { return false };
         if targets.iter().any(|target| !context.is_colluder(target.slot.sender)) {
             context.counters.increment("withheld_pulls");
         }

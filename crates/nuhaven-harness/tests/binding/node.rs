@@ -155,7 +155,7 @@ impl Node {
 
     pub fn list_pulls(&self) -> Vec<(MemberId, Slot)> {
         let list_targets = |(peer, packet): &(MemberId, Packet)| match packet {
-            Packet::Pull(targets) => targets.iter().map(|target| (*peer, target.slot)).collect(),
+            Packet::Pull(targets, _) => targets.iter().map(|target| (*peer, target.slot)).collect(),
             _ => Vec::new(),
         };
         self.sent_packets.iter().flat_map(list_targets).collect()

@@ -14,7 +14,7 @@ fn send_explicit_votes(node: &mut Node, ranks: impl IntoIterator<Item = usize>, 
 
 fn has_requested_version(node: &Node, message: &Message) -> bool {
     let target = Target { slot: message.header().slot(), id: Some(message.header().id()) };
-    node.sent_packets.iter().any(|(_, packet)| matches!(packet, Packet::Pull(targets) if targets.contains(&target)))
+    node.sent_packets.iter().any(|(_, packet)| matches!(packet, Packet::Pull(targets, _) if targets.contains(&target)))
 }
 
 fn create_unknown_reference(sender: u16, index: u32) -> MessageRef {

@@ -309,7 +309,7 @@ impl<N: Network> Coalition<N> {
                 };
                 replies.push(wire::Packet::Answers(slots.into_iter().map(create_answer).collect()));
             }
-            wire::Packet::Pull(targets) => {
+            wire::Packet::Pull(targets, _) => {
                 for (_, message) in self.offers.clone().into_iter().filter(|(receiver, _)| *receiver == node) {
                     if targets.iter().any(|target| target.slot == message.header().slot()) {
                         self.send_bytes(member, node, Class::Pull, message.bytes().clone());

@@ -95,7 +95,7 @@ fn unfinished_proposal_takes_one_window_and_limited_work_until_it_is_discarded()
     let shared_count = pull_count.clone();
     coalition.request_handler = Box::new(move |_, packet| {
         assert!(!matches!(packet, Packet::Fence(packet) if matches!(**packet, FencePacket::Reply(_))));
-        shared_count.update(|count| count + usize::from(matches!(packet, Packet::Pull(_))));
+        shared_count.update(|count| count + usize::from(matches!(packet, Packet::Pull(..))));
         Vec::new()
     });
     let count_tracked = |coalition: &mut Coalition<SimulatedNetwork>| {

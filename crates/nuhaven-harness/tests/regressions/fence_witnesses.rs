@@ -98,7 +98,7 @@ fn invented_slots_do_not_keep_a_sender_from_fetching_a_proposal() {
             Some(wire::Packet::Fence(fence)) if let FencePacket::Request(signed) = *fence => {
                 *seen_nonce.lock() = Some(signed.request.nonce)
             }
-            Some(wire::Packet::Pull(_)) if packet.receiver.index() == 9 => *seen_size.lock() += packet.bytes.len(),
+            Some(wire::Packet::Pull(..)) if packet.receiver.index() == 9 => *seen_size.lock() += packet.bytes.len(),
             _ => {}
         }
         false

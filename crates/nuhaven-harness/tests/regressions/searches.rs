@@ -762,7 +762,7 @@ fn updates_that_searching_nodes_have_voted_for_survive_the_loss_of_the_senders_d
         use wire::Packet::{Holdings, Pull, Search};
         let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
         ![packet.sender.index(), packet.receiver.index()].contains(&3)
-            || matches!(control, Some(Search(_) | Holdings(_) | Pull(_)))
+            || matches!(control, Some(Search(_) | Holdings(_) | Pull(..)))
     };
     SlowSearch::start(&mut run, is_passed).run_until(&mut run, start_ms + 60 * saved.len() as u64 + 2000);
     assert!(run.list_publications(SENDER).ends_with(&saved), "precondition: the sender has delivered the updates");

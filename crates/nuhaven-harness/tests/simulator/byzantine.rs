@@ -251,7 +251,7 @@ impl Attack {
         let inbox = std::mem::take(&mut self.state.lock().inbox);
         for (node, member, packet) in inbox {
             match packet {
-                wire::Packet::Pull(targets) => {
+                wire::Packet::Pull(targets, _) => {
                     let is_requested = |(receiver, message): &&(usize, Message)| {
                         *receiver == node && targets.iter().any(|target| target.slot == message.header().slot())
                     };

@@ -172,18 +172,16 @@ fn backlog_arrives_near_the_speed_of_a_slow_link_and_oldest_first() {
 
 /// The node is configured for 200 Mbit/s, and its link carries 0.5.
 #[test]
-#[should_panic(expected = "known issue M5")]
-fn known_issue_m5_first_pulls_overload_a_link_far_below_its_configured_speed() {
+fn first_pulls_do_not_overload_a_link_far_below_its_configured_speed() {
     // The last count is taken after 7.5 times the transfer time.
     let counts: [u64; 10] = count_catch_up_deliveries(25, 62_500);
     assert_eq!(counts[9], 25, "the catch-up has stalled: counts {counts:?}");
-    assert_eq!(counts[1], 25, "known issue M5: counts {counts:?}");
+    assert_eq!(counts[1], 25, "counts {counts:?}");
 }
 
 /// The same maps alone arrive within 1.5 times their transfer time of 26 s.
 #[test]
-#[should_panic(expected = "known issue M5")]
-fn known_issue_m5_maps_after_small_updates_overload_a_slow_link() {
+fn maps_after_small_updates_do_not_overload_a_slow_link() {
     let mut script = Script::new().with_load(0..50 * 400, 1..4);
     for (index, item) in script.publications.iter_mut().enumerate() {
         (item.at, item.size) = (item.at / 5, if index < 300 { 100 } else { 65_536 });
@@ -197,7 +195,7 @@ fn known_issue_m5_maps_after_small_updates_overload_a_slow_link() {
         simulation.get_engine(0).get_counters().delivered_messages
     });
     assert_eq!(counts[1], 400, "the catch-up has stalled: counts {counts:?}");
-    assert_eq!(counts[0], 400, "known issue M5: counts {counts:?}");
+    assert_eq!(counts[0], 400, "counts {counts:?}");
 }
 
 /// Publishes 55% of node 0's link of 1 Mbit/s for 80 s. Returns how many updates that node lacks 5 s later.

@@ -74,7 +74,7 @@ fn check_request_flood(segment_size: u64, create_request: fn(Vec<Slot>) -> wire:
 fn pulls_of_old_messages_do_not_stall_votes() {
     for segment_size in SEGMENT_SIZES {
         check_request_flood(segment_size, |slots| {
-            wire::Packet::Pull(slots.into_iter().map(|slot| Target { slot, id: None }).collect())
+            wire::Packet::Pull(slots.into_iter().map(|slot| Target { slot, id: None }).collect(), u32::MAX)
         });
     }
 }

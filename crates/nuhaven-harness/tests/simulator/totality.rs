@@ -36,7 +36,7 @@ fn start_during_a_partition_does_not_lengthen_fetch_timeouts() {
     let shared_count = request_count.clone();
     // The first request is lost.
     simulation.set_packet_filter(Some(Box::new(move |packet| {
-        !matches!(decode_control(packet), Some(Packet::Pull(_))) || shared_count.fetch_add(1, Ordering::Relaxed) > 0
+        !matches!(decode_control(packet), Some(Packet::Pull(..))) || shared_count.fetch_add(1, Ordering::Relaxed) > 0
     })));
     assert_totality_within(simulation, 2000.0);
     assert!(request_count.load(Ordering::Relaxed) > 1);
@@ -97,7 +97,7 @@ fn refusing_sources_do_not_shrink_the_fetch_window_of_a_fast_link() {
     let (shared_refusals, request_counts) = (refusals.clone(), Mutex::new(BTreeMap::new()));
     // Sources refuse the first four requests for each message.
     simulation.set_packet_filter(Some(Box::new(move |packet| {
-        let Some(Packet::Pull(targets)) = decode_control(packet) else { return true };
+        let Some(Packet::Pull(targets, _)) = decode_control(packet) else { return true };
         let mut request_counts = request_counts.lock();
         let slots: Vec<Slot> = targets.iter().map(|target| target.slot).collect();
         let counts = slots.iter().map(|&slot| *request_counts.entry(slot).and_modify(|count| *count += 1).or_insert(1));

@@ -281,7 +281,7 @@ impl Engine {
         targets.extend(ancestors.map(|slot| Target { slot, id: None }));
         self.broadcast.expect_messages(peer, slot);
         if peer != self.member_id {
-            self.send_reply(peer, &Packet::Pull(targets));
+            self.send_reply(peer, &Packet::Pull(targets, u32::MAX));
         }
     }
 

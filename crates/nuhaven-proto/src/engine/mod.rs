@@ -376,9 +376,12 @@ impl Engine {
             Packet::ProbeReply(_) | Packet::MergedFrame(_) | Packet::Answers(_) | Packet::Chains(_) => {
                 self.voter_inputs.push((peer, VoterInput::Packet(now, Box::new(packet))));
             }
-            Packet::Unavailable(_) if !self.allowances.try_charge_refusals(now, &self.limits, peer, bytes.len()) => {
+            Packet::Unavailable(_) | Packet::Deferred(_)
+                if !self.allowances.try_charge_refusals(now, &self.limits, peer, bytes.len()) =>
+            {
                 self.counters.refused_requests += 1;
             }
+            Packet::Deferred(slots) => self.requester.handle_deferral(now, peer, &slots),
             Packet::Unavailable(slots) => self.handle_refusals(peer, slots),
             Packet::AttachReply { is_accepted } => self.relay.handle_attach_reply(now, peer, is_accepted),
             Packet::State(packet) => self.handle_state_packet(peer, *packet, bytes.len()),
@@ -388,14 +391,15 @@ impl Engine {
             Packet::Unsubscribe(kind) => self.announcer.unsubscribe(peer, kind),
             Packet::Query(slots) => self.handle_query(peer, slots),
             Packet::ChainQuery(intervals) => self.handle_chain_query(peer, &intervals),
-            Packet::Pull(targets) => {
+            Packet::Pull(targets, byte_limit) => {
                 // A voter pulls one range of missing originals per `Accept` that it gets.
                 if targets.iter().any(|target| target.slot.sender == self.member_id) {
                     self.proposer.expedite_retry(peer);
                 }
-                self.handle_pull(peer, targets, Extent::Message)
+                self.handle_pull(peer, targets, Extent::Message, byte_limit)
             }
-            Packet::HeaderPull(targets) => self.handle_pull(peer, targets, Extent::Header),
+            Packet::HeaderPull(targets, byte_limit) => self.handle_pull(peer, targets, Extent::Header, byte_limit),
+            Packet::CancelPull(slots) => self.responder.cancel_pulls(peer, slots),
             Packet::Search(search) => self.handle_search(peer, search),
             Packet::Holdings(holdings) => self.searches.handle_holdings(peer, &holdings),
             Packet::Attach => self.relay.handle_attach(now, peer),

@@ -49,7 +49,7 @@ impl Engine {
         }
         let push_action = match class {
             _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => PushAction::Refuse,
-            Class::Pull if self.requester.handle_response(now, peer, reference.slot, Extent::Message) => {
+            Class::Pull if self.requester.handle_response(now, peer, reference.slot, bytes.len()) => {
                 PushAction::Receive
             }
             // A response is never too late for a message that is still missing.
@@ -125,7 +125,7 @@ impl Engine {
             self.counters.refused_messages += 1;
             return;
         }
-        self.requester.handle_response(now, peer, reference.slot, Extent::Header);
+        self.requester.handle_response(now, peer, reference.slot, header.bytes().len());
         let Some(signing_key) = self.rosters.get_signing_key(reference.slot) else {
             return self.roster_sync.handle_advertisement(
                 now,

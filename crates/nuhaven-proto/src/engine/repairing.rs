@@ -85,9 +85,12 @@ impl Engine {
                 max_window_bytes,
                 uplink_rate: self.limits.uplink_rate,
             };
-            let pulls = self.requester.poll_requests(now, limits, queues, peers, plan_pull);
-            self.send_pulls(pulls);
+            for ((peer, extent), batch) in self.requester.poll_requests(now, limits, queues, peers, plan_pull) {
+                self.send_pull(peer, &batch.targets, extent, batch.get_byte_limit());
+            }
         }
+        let cancellations = std::mem::take(&mut self.requester.cancellations);
+        self.send_slots(cancellations, Packet::CancelPull);
         self.counters.frame_requests += frame_requests.len() as u64;
         frame_requests.into_iter().for_each(|(peer, request)| self.send_packet(peer, &Packet::FrameRequest(request)));
     }
@@ -100,18 +103,32 @@ impl Engine {
         self.requester.set_holes(now, self.get_push_slack(), holes);
     }
 
+    /// Sends pulls that are outside the window, and so have no byte limit.
     pub(super) fn send_pulls(&mut self, pulls: BTreeMap<MemberId, Vec<Target>>) {
         for (peer, targets) in pulls {
-            self.counters.pull_requests += targets.len() as u64;
             let (headers, messages): (Vec<_>, Vec<_>) =
                 targets.into_iter().partition(|target| find_extent(&self.broadcast, target.slot) == Extent::Header);
-            let headers = headers.chunks(MAX_PULL_TARGETS).map(|targets| Packet::HeaderPull(targets.to_vec()));
-            let messages = messages.chunks(MAX_PULL_TARGETS).map(|targets| Packet::Pull(targets.to_vec()));
-            messages.chain(headers).for_each(|packet| self.send_packet(peer, &packet));
+            self.send_pull(peer, &messages, Extent::Message, u32::MAX);
+            self.send_pull(peer, &headers, Extent::Header, u32::MAX);
         }
     }
 
-    pub(super) fn handle_pull(&mut self, peer: MemberId, targets: Vec<Target>, extent: Extent) {
+    fn send_pull(&mut self, peer: MemberId, targets: &[Target], extent: Extent, byte_limit: u32) {
+        self.counters.pull_requests += targets.len() as u64;
+        let create_packet = if extent == Extent::Header { Packet::HeaderPull } else { Packet::Pull };
+        for targets in targets.chunks(MAX_PULL_TARGETS) {
+            self.send_packet(peer, &create_packet(targets.to_vec(), byte_limit));
+        }
+    }
+
+    fn send_slots(&mut self, slots_by_peer: BTreeMap<MemberId, Vec<Slot>>, create_packet: fn(Vec<Slot>) -> Packet) {
+        for (peer, slots) in slots_by_peer {
+            slots.chunks(MAX_PULL_TARGETS).for_each(|slots| self.send_packet(peer, &create_packet(slots.to_vec())));
+        }
+    }
+
+    pub(super) fn handle_pull(&mut self, peer: MemberId, targets: Vec<Target>, extent: Extent, byte_limit: u32) {
+        self.responder.start_pull(peer, byte_limit);
         for target in targets {
             match self.find_source(target, extent) {
                 Some((lookup, extent)) => {
@@ -194,11 +211,10 @@ impl Engine {
     pub(super) fn send_responses(&mut self, queues: &dyn SendQueues) {
         let storage = self.durability.log().storage.as_mut();
         self.responder.poll_responses(self.now.monotonic, &self.limits, queues, storage, &mut self.output.transmits);
-        for (peer, slots) in std::mem::take(&mut self.responder.unavailable) {
-            slots
-                .chunks(MAX_PULL_TARGETS)
-                .for_each(|slots| self.send_packet(peer, &Packet::Unavailable(slots.to_vec())));
-        }
+        let [unavailable, deferred] =
+            [&mut self.responder.unavailable, &mut self.responder.deferred].map(std::mem::take);
+        self.send_slots(unavailable, Packet::Unavailable);
+        self.send_slots(deferred, Packet::Deferred);
         let peers: Vec<_> =
             self.deferred_queries.iter().filter(|(_, query)| query.has_results).map(|(&peer, _)| peer).collect();
         peers.into_iter().for_each(|peer| self.answer_query(peer));

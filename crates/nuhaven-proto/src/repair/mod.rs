@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `requester` | Pulls messages, for live repair and for catch-up |
-//! | `window`, `response_times` | The bytes that pulls have in flight, and their timeouts |
+//! | `window`, `sources` | The bytes that pulls may have in flight, and the requests that are |
 //! | `responder` | Serves pulls in fair order |
 //! | `queries` | Asks for explicit ids in stalled chains, and finds pruned history |
 //! | `search` | Finds the holders of pruned history, and decides what may become a gap |
@@ -13,8 +13,8 @@ mod damage;
 mod queries;
 mod requester;
 mod responder;
-mod response_times;
 mod search;
+mod sources;
 mod window;
 
 pub use damage::DamagedMessages;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::Extent;
-use super::response_times::ResponseTimes;
-use super::window::{INITIAL_WINDOW, PullWindow};
+use super::sources::{Request, Sources, Stage, get_cycle_time, get_hedge_delay};
+use super::window::PullWindow;
 use crate::broadcast::Certainty;
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
@@ -23,18 +23,9 @@ const LATE_SHARE_GAIN: f64 = 1.0 / 4.0;
 const PUSHER_LIFETIME: Duration = Duration::from_secs(4);
 const MAX_REQUESTS: usize = 4096;
 const MIN_NEAR_PEER_COUNT: usize = 24;
-/// In requests. A responder may drop more.
-const MAX_PEER_WINDOW: usize = 256;
-/// A peer is silent after this multiple of the median time to a peer's first response, plus [`TIMEOUT_MARGIN`].
-const TIMEOUT_FACTOR: f64 = 1.75;
-/// A peer that keeps sending has this multiple of that timeout for a request, or of the median response time.
-const BUSY_TIMEOUT_FACTOR: u32 = 2;
-/// For the batches, disk reads and scheduling delays of both nodes.
-const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
-const MAX_TIMEOUT: Duration = Duration::from_secs(3);
-/// A response is accepted for this long even if no honest member is known to have voted in its slot.
-const RESPONSE_LIFETIME: Duration = Duration::from_secs(6);
-const MAX_PARALLEL_REQUESTS: u32 = 4;
+/// A sender with fewer queued slots is current, so its pulls pass the backlog of others.
+const MAX_CURRENT_SLOTS: usize = 8;
+const MAX_PARALLEL_REQUESTS: usize = 4;
 const REFUSAL_DELAY: Duration = Duration::from_millis(40);
 /// After this many refused attempts a message is searched for among all members, and a hole is given up.
 const MAX_REFUSALS: u8 = 4;
@@ -62,16 +53,22 @@ pub struct PullLimits {
     /// The median among the peers.
     pub round_trip_time: Duration,
     pub max_window_bytes: usize,
-    /// Bytes per second. The downlink is assumed to be at least as fast.
+    /// Bytes per second.
     pub uplink_rate: f64,
 }
 
-struct Request {
-    slot: Slot,
-    sent_at: Duration,
-    expected_size: usize,
-    /// Holes are outside the window.
-    is_hole: bool,
+/// The targets for one peer and extent.
+#[derive(Default)]
+pub struct PullBatch {
+    pub targets: Vec<Target>,
+    expected_bytes: usize,
+}
+
+impl PullBatch {
+    /// Leaves room for the usual variation of sizes, so a responder defers targets only if the estimates are wrong.
+    pub fn get_byte_limit(&self) -> u32 {
+        (2 * self.expected_bytes + MAX_MESSAGE_SIZE) as u32
+    }
 }
 
 struct Pull {
@@ -81,32 +78,14 @@ struct Pull {
     /// The unanswered requests of the present attempt.
     request_count: u32,
     is_refused: bool,
+    /// These get a cancellation when the message arrives.
+    overdue_peers: Vec<MemberId>,
 }
 
-#[derive(Default)]
-struct Source {
-    /// The smoothed response time, in which failures count as slow responses.
-    response_time: Option<Duration>,
-    responded_at: Duration,
-    requests: VecDeque<Request>,
-    requested_bytes: usize,
-    /// Of the expired requests that it may still be answering, and the time of the last expiry.
-    overdue_bytes: usize,
-    expired_at: Duration,
-    /// Requests that nothing waits for.
-    expired_requests: VecDeque<(Slot, Duration)>,
-}
-
-impl Source {
-    fn record_time(&mut self, time: Duration) {
-        self.response_time = Some(self.response_time.map_or(time, |smoothed| (smoothed * 3 + time) / 4));
-    }
-
-    fn record_expired_request(&mut self, request: (Slot, Duration)) {
-        if self.expired_requests.len() >= MAX_PEER_WINDOW {
-            self.expired_requests.pop_front();
-        }
-        self.expired_requests.push_back(request);
+impl Pull {
+    fn new(certainty: Certainty) -> Self {
+        let (attempt_count, refusal_count, request_count, is_refused, overdue_peers) = Default::default();
+        Self { certainty, attempt_count, refusal_count, request_count, is_refused, overdue_peers }
     }
 }
 
@@ -116,6 +95,7 @@ struct SortedPeers {
     full_count: usize,
     /// The nearer half, by round trip time.
     near: Vec<MemberId>,
+    round_trip_times: BTreeMap<MemberId, Duration>,
 }
 
 #[derive(Default)]
@@ -123,39 +103,40 @@ pub struct Requester {
     /// Slots and their due times, by [`Certainty`].
     queues: [VecDeque<(Duration, Slot)>; 3],
     queued_committed: BTreeSet<Slot>,
+    /// The committed slots of current senders.
+    current_queue: VecDeque<Slot>,
     retries: VecDeque<(Duration, Slot)>,
+    /// Slots whose requests are overdue, and may be merely queued.
+    hedges: VecDeque<Slot>,
     pulls: BTreeMap<Slot, Pull>,
     searched: BTreeSet<Slot>,
     search_position: (usize, Slot),
-    sources: BTreeMap<MemberId, Source>,
+    sources: Sources,
     /// The last peer that served what another had refused. It is asked after every refusal.
     holder: Option<MemberId>,
     open_holes: Vec<Slot>,
     failed_holes: MemberTable<Bucket>,
-    in_flight_count: usize,
-    in_flight_bytes: usize,
     window: PullWindow,
-    polled_at: Duration,
-    /// The last result of [`SendQueues::get_response_byte_count`], and the time at which it last changed.
-    response_byte_count: u64,
-    received_at: Duration,
     /// The time of the last push from each parent, and the share of its pushes that are late. It can replay any number.
     pushers: BTreeMap<MemberId, (Duration, f64)>,
     are_most_pushers_late: bool,
     pushed_at: Duration,
-    response_times: ResponseTimes,
-    /// Of all responses, including their time in queues.
-    queued_response_times: ResponseTimes,
-    queued_response_time: Duration,
-    timeout: Duration,
-    busy_timeout: Duration,
+    /// The slots that each peer need not serve any more.
+    pub cancellations: BTreeMap<MemberId, Vec<Slot>>,
     pub timeout_count: u64,
 }
 
 impl Requester {
     pub fn add_missing(&mut self, now: Duration, slot: Slot, certainty: Certainty) {
-        if certainty != Certainty::Committed || self.queued_committed.insert(slot) {
-            self.queues[certainty as usize].push_back((now + PUSH_DELAYS[certainty as usize], slot));
+        let (queue, is_committed) = (&mut self.queues[certainty as usize], certainty == Certainty::Committed);
+        if is_committed && !self.queued_committed.insert(slot) {
+            return;
+        }
+        let has_backlog = is_committed && queue.front().is_some_and(|&(due_at, _)| due_at < now);
+        if has_backlog && self.queued_committed.range(Slot::range_of(slot.sender)).nth(MAX_CURRENT_SLOTS).is_none() {
+            self.current_queue.push_back(slot);
+        } else {
+            queue.push_back((now + PUSH_DELAYS[certainty as usize], slot));
         }
     }
 
@@ -190,7 +171,7 @@ impl Requester {
 
     /// Returns the time at which bytes of a response last arrived, from any peer.
     pub fn get_received_time(&self) -> Duration {
-        self.received_at
+        self.sources.received_at
     }
 
     pub fn has_queued_committed(&self) -> bool {
@@ -198,7 +179,7 @@ impl Requester {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.pulls.is_empty() && self.queues.iter().all(VecDeque::is_empty)
+        self.pulls.is_empty() && self.current_queue.is_empty() && self.queues.iter().all(VecDeque::is_empty)
     }
 
     /// Returns whether the usual peers do not have the message.
@@ -221,7 +202,7 @@ impl Requester {
     pub fn record_arrival(&mut self, now: Duration, header: &Header, extent: Extent, source: Option<MemberId>) {
         let slot = header.slot();
         self.window.record_arrival(now, header, extent, source);
-        if self.pulls.remove(&slot).is_some() && source.is_some() {
+        if self.remove_pull(slot, source) && source.is_some() {
             self.failed_holes[slot.sender].add(-1.0, f64::INFINITY);
         }
         if self.searched.remove(&slot) {
@@ -231,135 +212,130 @@ impl Requester {
         }
     }
 
-    /// Starts all searches and timeouts anew, after an outage of this node.
+    /// Cancels the overdue requests, except that to `source`. Returns whether `slot` was being pulled.
+    fn remove_pull(&mut self, slot: Slot, source: Option<MemberId>) -> bool {
+        let Some(pull) = self.pulls.remove(&slot) else { return false };
+        for peer in pull.overdue_peers.into_iter().filter(|&peer| Some(peer) != source) {
+            self.cancellations.entry(peer).or_default().push(slot);
+        }
+        true
+    }
+
+    /// Starts all searches and ranks anew, after an outage of this node.
     pub fn reset(&mut self) {
         let searched = std::mem::take(&mut self.searched);
         self.queues[Certainty::Committed as usize].extend(searched.into_iter().map(|slot| (Duration::ZERO, slot)));
-        self.sources.values_mut().for_each(|source| source.response_time = None);
-        self.response_times = ResponseTimes::default();
+        self.sources.clear_ranks();
     }
 
-    /// Returns whether `peer` was asked for the message.
-    pub fn handle_response(&mut self, now: Duration, peer: MemberId, slot: Slot, extent: Extent) -> bool {
-        let Some(source) = self.sources.get_mut(&peer) else { return false };
-        let previous_response_at = std::mem::replace(&mut source.responded_at, now);
-        source.overdue_bytes = source.overdue_bytes.saturating_sub(self.window.estimate_size(slot.sender, extent));
-        let Some(sent_at) = self.finish_request(now, peer, slot, false) else { return false };
-        // One sample per peer and batch, so that one peer's burst cannot determine the median.
-        if previous_response_at <= self.polled_at {
-            self.queued_response_times.record_sample(now, now - sent_at);
-        }
+    /// Returns whether `peer` was asked for the message. `size` is that of the response.
+    pub fn handle_response(&mut self, now: Duration, peer: MemberId, slot: Slot, size: usize) -> bool {
+        let Some(request) = self.finish_request(now, peer, slot, false) else { return false };
+        self.sources.record_response(now, peer, &request, size);
         if self.is_searching(slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 0) {
             self.holder = Some(peer);
         }
-        // A later response has waited for the earlier ones, and says nothing about how long a peer may be silent.
-        let source = self.sources.entry(peer).or_default();
-        if previous_response_at <= sent_at && self.pulls.contains_key(&slot) {
-            self.response_times.record_sample(now, now - sent_at);
-        }
-        source.record_time(now - sent_at);
         true
     }
 
     pub fn handle_refusal(&mut self, now: Duration, peer: MemberId, slot: Slot) {
         // A hostile sender could otherwise make honest peers look bad.
         let is_faulty = self.pulls.get(&slot).is_some_and(|pull| pull.certainty > Certainty::Hole);
-        if self.finish_request(now, peer, slot, true).is_some() && is_faulty {
-            self.sources.entry(peer).or_default().record_time(self.timeout);
+        if let Some(request) = self.finish_request(now, peer, slot, true).filter(|_| is_faulty) {
+            self.sources.record_failure(now, peer, &request);
         }
     }
 
-    fn finish_request(&mut self, now: Duration, peer: MemberId, slot: Slot, is_refused: bool) -> Option<Duration> {
-        let source = self.sources.get_mut(&peer)?;
-        let Some(index) = source.requests.iter().position(|request| request.slot == slot) else {
-            let index = source.expired_requests.iter().position(|&(requested, _)| requested == slot)?;
-            return Some(source.expired_requests.remove(index)?.1);
-        };
-        let request = source.requests.remove(index)?;
-        source.requested_bytes -= request.expected_size;
-        // A response is verified before the retry is due, and cancels it if it is the right message.
-        self.end_request(&request, now + REFUSAL_DELAY, is_refused);
-        Some(request.sent_at)
+    /// The responses of `peer` have reached their byte limit before `slots`, so the messages are larger than expected.
+    pub fn handle_deferral(&mut self, now: Duration, peer: MemberId, slots: &[Slot]) {
+        let requests = Vec::from_iter(slots.iter().filter_map(|&slot| self.finish_request(now, peer, slot, false)));
+        let Some(first) = requests.first() else { return };
+        self.sources.record_failure(now, peer, first);
+        for request in &requests {
+            self.window.record_size(request.slot.sender, MAX_MESSAGE_SIZE);
+        }
+        self.sources.raise_expected_sizes(peer, |slot| self.window.estimate_size(slot.sender, Extent::Message));
     }
 
-    fn end_request(&mut self, request: &Request, retry_at: Duration, is_refused: bool) {
-        let slot = request.slot;
-        self.in_flight_count -= 1;
-        self.in_flight_bytes -= if request.is_hole { 0 } else { request.expected_size };
-        let Some(pull) = self.pulls.get_mut(&slot).filter(|pull| pull.request_count > 0) else { return };
+    fn finish_request(&mut self, now: Duration, peer: MemberId, slot: Slot, is_refused: bool) -> Option<Request> {
+        let request = self.sources.take_request(peer, slot)?;
+        let is_last = !request.is_overdue && self.end_request(slot, is_refused);
+        // A response is verified before the retry is due, and cancels it if it is the right message.
+        if is_last || request.is_overdue {
+            self.retries.push_back((now + REFUSAL_DELAY, slot));
+        }
+        Some(request)
+    }
+
+    /// Returns whether the present attempt has no request left.
+    fn end_request(&mut self, slot: Slot, is_refused: bool) -> bool {
+        let Some(pull) = self.pulls.get_mut(&slot).filter(|pull| pull.request_count > 0) else { return false };
         (pull.request_count, pull.is_refused) = (pull.request_count - 1, pull.is_refused || is_refused);
         if pull.request_count == 0 {
             pull.refusal_count += u8::from(std::mem::take(&mut pull.is_refused));
-            self.retries.push_back((retry_at, slot));
         }
+        pull.request_count == 0
     }
 
-    /// Returns the overdue bytes of all peers.
-    fn expire_requests(&mut self, now: Duration, queues: &dyn SendQueues) -> usize {
-        let (mut expired, mut overdue_bytes) = (Vec::new(), 0);
-        // At the end of a backlog the link has room again, so the slowest peers are not waited for.
-        let is_draining = self.queued_committed.is_empty() && self.window.is_draining(self.in_flight_bytes);
-        // A partial response may wait behind others. On an idle link it is abandoned, as by a peer that has crashed.
-        let is_receiving = now < self.received_at + self.timeout;
-        for (&peer, source) in
-            self.sources.iter_mut().filter(|(_, source)| source.requested_bytes + source.overdue_bytes > 0)
+    /// Handles the requests that have become overdue or abandoned, and returns the size of the window.
+    fn update_window(&mut self, now: Duration, limits: &PullLimits, queues: &dyn SendQueues) -> usize {
+        let cycle_time = get_cycle_time(limits.round_trip_time);
+        if self.window.record_response_bytes(now, queues.get_response_byte_count()) {
+            self.sources.received_at = now;
+        }
+        self.window.expire_arrivals(now, cycle_time);
+        self.window.is_reduced &= self.sources.request_count > 0;
+        // The repair of a lost datagram takes one cycle, and a full window two more.
+        let load = (self.sources.requested_bytes as f64 / self.window.get_size(limits.uplink_rate) as f64).min(1.0);
+        for (peer, slot, stage) in self
+            .sources
+            .poll_stages(now, cycle_time.mul_f64(1.0 + 2.0 * load), |peer| queues.has_partial_response(peer))
         {
-            let is_silent =
-                now >= source.responded_at + self.timeout && !(is_receiving && queues.has_partial_response(peer));
-            let is_straggler = is_draining
-                && (source.requested_bytes > self.window.get_served_bytes(peer)
-                    || self.in_flight_bytes < INITIAL_WINDOW);
-            let (timeout, expired_count) =
-                (if is_silent || is_straggler { self.timeout } else { self.busy_timeout }, expired.len());
-            while let Some(request) = source.requests.pop_front_if(|request| now >= request.sent_at + timeout) {
-                source.record_time(self.busy_timeout);
-                source.record_expired_request((request.slot, request.sent_at));
-                source.requested_bytes -= request.expected_size;
-                (source.overdue_bytes, source.expired_at) = (source.overdue_bytes + request.expected_size, now);
-                expired.push(request);
+            if stage == Stage::Abandoned {
+                self.retries.push_front((now, slot));
+                continue;
             }
-            // A full link can drop a peer's whole first burst, so silence does not show at once that nothing will come.
-            if is_silent && now >= source.expired_at + self.busy_timeout {
-                source.overdue_bytes = 0;
-            } else if !is_silent && expired.len() > expired_count {
-                // The response takes at least this long. If most do, the timeout doubles before any has arrived.
-                self.queued_response_times.record_sample(now, timeout);
+            (self.timeout_count, self.window.is_reduced) = (self.timeout_count + 1, true);
+            match self.pulls.get_mut(&slot) {
+                Some(pull) => pull.overdue_peers.push(peer),
+                None => self.cancellations.entry(peer).or_default().push(slot),
             }
-            overdue_bytes += source.overdue_bytes;
+            if self.end_request(slot, false) {
+                self.hedges.push_back(slot);
+            }
         }
-        self.timeout_count += expired.len() as u64;
-        expired.iter().for_each(|request| self.end_request(request, now, false));
-        overdue_bytes
+        self.window.get_size(limits.uplink_rate).min(limits.max_window_bytes)
     }
 
-    /// Returns the next due slot: retries first, and then by descending [`Certainty`].
+    /// Returns the next due slot: retries first, then by descending [`Certainty`], and hedges only without a backlog.
     fn pop_due(&mut self, now: Duration) -> Option<(Slot, Option<Certainty>)> {
         if let Some((_, slot)) = self.retries.pop_front_if(|(due_at, _)| *due_at <= now) {
             return Some((slot, None));
         }
         let are_pushes_queued = self.are_most_pushers_late && now < self.pushed_at + QUEUED_PUSH_DELAY / 4;
         let now = if are_pushes_queued { now.saturating_sub(QUEUED_PUSH_DELAY) } else { now };
-        let certainty = [Certainty::Committed, Certainty::Voted, Certainty::Hole]
-            .into_iter()
-            .filter(|&certainty| certainty != Certainty::Hole || self.open_holes.len() < MAX_OPEN_HOLES)
-            .find(|&certainty| self.queues[certainty as usize].front().is_some_and(|&(due_at, _)| due_at <= now))?;
-        let (_, slot) = self.queues[certainty as usize].pop_front()?;
-        if certainty == Certainty::Committed {
-            self.queued_committed.remove(&slot);
+        let mut pop_slot = |certainty: Certainty| {
+            let (_, slot) = self.queues[certainty as usize].pop_front_if(|(due_at, _)| *due_at <= now)?;
+            Some((slot, Some(certainty)))
+        };
+        let current = self.current_queue.pop_front().map(|slot| (slot, Some(Certainty::Committed)));
+        if let Some(committed) = current.or_else(|| pop_slot(Certainty::Committed)) {
+            self.queued_committed.remove(&committed.0);
+            return Some(committed);
         }
-        Some((slot, Some(certainty)))
+        let hedge = self.hedges.pop_front().map(|slot| (slot, None));
+        hedge
+            .or_else(|| pop_slot(Certainty::Voted))
+            .or_else(|| (self.open_holes.len() < MAX_OPEN_HOLES).then(|| pop_slot(Certainty::Hole))?)
     }
 
-    /// Returns the number of peers to ask for `slot` now.
-    fn start_attempt(&mut self, slot: Slot, certainty: Option<Certainty>) -> u32 {
-        if certainty == Some(Certainty::Hole)
-            && !self.failed_holes[slot.sender].try_take(self.polled_at, FAILED_HOLE_RATE, 1.0)
-        {
+    /// Returns the number of peers to ask for `slot` now. `room` is the unused part of the window.
+    fn start_attempt(&mut self, now: Duration, slot: Slot, certainty: Option<Certainty>, room: usize) -> usize {
+        if certainty == Some(Certainty::Hole) && !self.failed_holes[slot.sender].try_take(now, FAILED_HOLE_RATE, 1.0) {
             return 0;
         }
         if let Some(certainty) = certainty.filter(|_| !self.searched.contains(&slot)) {
-            let new = Pull { certainty, attempt_count: 0, refusal_count: 0, request_count: 0, is_refused: false };
-            let pull = self.pulls.entry(slot).or_insert(new);
+            let pull = self.pulls.entry(slot).or_insert_with(|| Pull::new(certainty));
             pull.certainty = pull.certainty.max(certainty);
             if pull.attempt_count > 0 {
                 return 0;
@@ -378,12 +354,13 @@ impl Requester {
             return 0;
         }
         pull.attempt_count += 1;
-        // While a backlog fills the link, a second copy would only displace another message.
-        let is_merely_late = pull.refusal_count == 0 && (pull.attempt_count == 2 || self.window.is_reduced());
-        if is_merely_late && !self.queued_committed.is_empty() {
-            return 1;
-        }
-        u32::from(pull.attempt_count).min(MAX_PARALLEL_REQUESTS)
+        // A late response may be merely queued, so further copies take only room that no other message needs.
+        let max_count = match pull.refusal_count {
+            0 if pull.attempt_count <= 2 || !self.queued_committed.is_empty() => 1,
+            0 => (room / MAX_MESSAGE_SIZE).max(1),
+            _ => usize::MAX,
+        };
+        usize::from(pull.attempt_count).min(MAX_PARALLEL_REQUESTS).min(max_count)
     }
 
     /// `usable_peers` are the peers that can be asked, with their round trip times.
@@ -394,50 +371,23 @@ impl Requester {
         queues: &dyn SendQueues,
         usable_peers: Vec<(Duration, MemberId)>,
         mut plan_pull: impl FnMut(Slot, Certainty) -> PullPlan,
-    ) -> BTreeMap<MemberId, Vec<Target>> {
-        self.polled_at = now;
-        if std::mem::replace(&mut self.response_byte_count, queues.get_response_byte_count())
-            != self.response_byte_count
-        {
-            self.received_at = now;
-        }
-        let mut overdue_bytes = 0;
-        if !self.pulls.is_empty() || self.in_flight_count > 0 || self.timeout.is_zero() {
-            let outstanding_bytes: usize =
-                self.sources.values().map(|source| source.requested_bytes + source.overdue_bytes).sum();
-            let is_link_loaded =
-                outstanding_bytes >= if self.queued_committed.is_empty() { INITIAL_WINDOW } else { MAX_MESSAGE_SIZE };
-            let response_time = self.response_times.compute_median(now, limits.round_trip_time, is_link_loaded);
-            self.timeout = (response_time.mul_f64(TIMEOUT_FACTOR) + TIMEOUT_MARGIN).min(MAX_TIMEOUT);
-            self.queued_response_time =
-                self.queued_response_times.compute_median(now, limits.round_trip_time, is_link_loaded);
-            self.busy_timeout = BUSY_TIMEOUT_FACTOR * self.timeout.max(self.queued_response_time);
-            overdue_bytes = self.expire_requests(now, queues);
-        }
-        let window = self
-            .window
-            .update_size(
-                now,
-                limits.round_trip_time + TIMEOUT_MARGIN,
-                self.queued_response_time,
-                overdue_bytes,
-                limits.uplink_rate * MAX_TIMEOUT.as_secs_f64(),
-            )
-            .min(limits.max_window_bytes);
+    ) -> BTreeMap<(MemberId, Extent), PullBatch> {
+        let window = self.update_window(now, &limits, queues);
         self.pushers.retain(|_, (pushed_at, _)| now < *pushed_at + PUSHER_LIFETIME);
         let late_share_sum: f64 = self.pushers.values().map(|(_, late_share)| late_share).sum();
         self.are_most_pushers_late = 2.0 * late_share_sum > self.pushers.len() as f64;
         self.open_holes.retain(|slot| self.pulls.get(slot).is_some_and(|pull| pull.certainty == Certainty::Hole));
-        let (mut requests, mut peers) = (BTreeMap::new(), None);
-        while self.in_flight_bytes < window
-            && self.in_flight_count < MAX_REQUESTS
+        let (mut batches, mut peers) = (BTreeMap::<_, PullBatch>::new(), None);
+        let median_delay = get_hedge_delay(limits.round_trip_time);
+        while (self.sources.requested_bytes < window || self.sources.is_probe_due(now))
+            && self.sources.request_count < MAX_REQUESTS
             && let Some((slot, new_certainty)) = self.pop_due(now)
         {
             let Some(certainty) = new_certainty.max(self.pulls.get(&slot).map(|pull| pull.certainty)) else { continue };
             let (target, extent, holders) = match plan_pull(slot, certainty) {
                 PullPlan::Request(target, extent, holders) => (target, extent, holders),
                 plan => {
-                    self.pulls.remove(&slot);
+                    self.remove_pull(slot, None);
                     // Holes are listed again anyway.
                     if matches!(plan, PullPlan::Postpone) && certainty == Certainty::Voted {
                         self.add_missing(now, slot, certainty);
@@ -445,59 +395,71 @@ impl Requester {
                     continue;
                 }
             };
+            // The abandonment of a request repeats it.
+            let holders = holders.map(|holders| self.exclude_asked(holders, slot));
+            if holders.as_ref().is_some_and(Vec::is_empty) {
+                continue;
+            }
             let peers = peers.get_or_insert_with(|| self.sort_peers(usable_peers.clone()));
-            let peer_count = self.start_attempt(slot, new_certainty);
+            let room = window.saturating_sub(self.sources.requested_bytes);
+            let peer_count = self.start_attempt(now, slot, new_certainty, room);
             if peer_count == 0 {
                 continue;
             }
             let chosen = match holders {
-                Some(holders) => Vec::from_iter(self.choose_holder(holders)),
-                None => self.choose_peers(peers, slot, peer_count as usize),
+                Some(holders) => Vec::from_iter(self.sources.choose_holder(holders.into_iter(), median_delay)),
+                None => self.choose_peers(peers, slot, peer_count),
             };
             let pull = self.pulls.get_mut(&slot).expect("an attempt has started");
             if chosen.is_empty() {
                 pull.attempt_count = 1;
-                self.retries.push_back((now + self.timeout, slot));
-                break;
+                if peers.ranked.is_empty() {
+                    self.retries.push_back((now + median_delay, slot));
+                    break;
+                }
             }
-            let (expected_size, is_hole) =
-                (self.window.estimate_size(slot.sender, extent), certainty == Certainty::Hole);
+            let size = self.window.estimate_size(slot.sender, extent);
+            // Holes are outside the window.
+            let expected_size = if certainty == Certainty::Hole { 0 } else { size };
             for peer in chosen {
-                let source = self.sources.entry(peer).or_default();
-                source.requests.push_back(Request { slot, sent_at: now, expected_size, is_hole });
-                source.requested_bytes += expected_size;
-                requests.entry(peer).or_insert_with(Vec::new).push(target);
-                (pull.request_count, self.in_flight_count) = (pull.request_count + 1, self.in_flight_count + 1);
-                self.in_flight_bytes += if is_hole { 0 } else { expected_size };
+                // A peer can inflate its own round trip.
+                let hedge_delay = peers.round_trip_times.get(&peer).map(|&time| get_hedge_delay(time));
+                let hedge_delay = hedge_delay.map_or(median_delay, |delay| delay.min(2 * median_delay));
+                self.sources
+                    .add_request(peer, Request { slot, sent_at: now, hedge_delay, expected_size, is_overdue: false });
+                let batch = batches.entry((peer, extent)).or_default();
+                batch.targets.push(target);
+                (batch.expected_bytes, pull.request_count) = (batch.expected_bytes + size, pull.request_count + 1);
             }
         }
-        requests
+        batches
+    }
+
+    fn exclude_asked(&self, mut peers: Vec<MemberId>, slot: Slot) -> Vec<MemberId> {
+        peers.retain(|&peer| !self.is_asked(peer, slot));
+        peers
+    }
+
+    /// Returns whether `peer` has an overdue request for `slot` that is not abandoned.
+    fn is_asked(&self, peer: MemberId, slot: Slot) -> bool {
+        self.pulls.get(&slot).is_some_and(|pull| pull.overdue_peers.contains(&peer))
+            && self.sources.has_request(peer, slot)
     }
 
     fn sort_peers(&self, mut peers: Vec<(Duration, MemberId)>) -> SortedPeers {
-        let ranked = self.rank_peers(peers.clone());
+        let round_trip_times = peers.iter().map(|&(time, peer)| (peer, time)).collect();
+        let mut ranked = peers.clone();
+        ranked.sort_by_cached_key(|&(time, peer)| (self.sources.estimate_response_time(peer, time), peer));
         peers.sort_unstable();
         peers.truncate((peers.len() / 2).max(MIN_NEAR_PEER_COUNT));
-        SortedPeers { ranked, full_count: 0, near: peers.into_iter().map(|(_, peer)| peer).collect() }
-    }
-
-    /// Returns the holder that is expected to respond first.
-    fn choose_holder(&self, holders: Vec<MemberId>) -> Option<MemberId> {
-        holders.into_iter().min_by_key(|holder| {
-            let source = self.sources.get(holder);
-            source.map(|source| source.response_time.unwrap_or(self.timeout) * (source.requests.len() as u32 + 1))
-        })
+        let [ranked, near] = [ranked, peers].map(|peers| peers.into_iter().map(|(_, peer)| peer).collect());
+        SortedPeers { ranked, full_count: 0, near, round_trip_times }
     }
 
     /// Attackers can take all the top ranks by serving their own messages, so an attempt asks one peer by rank.
     fn choose_peers(&self, peers: &mut SortedPeers, slot: Slot, peer_count: usize) -> Vec<MemberId> {
-        let (SortedPeers { ranked, full_count, near }, pull) = (peers, &self.pulls[&slot]);
-        let is_full = |peer: &MemberId| {
-            self.sources.get(peer).is_some_and(|source| {
-                source.requested_bytes + source.overdue_bytes >= self.window.get_peer_size(*peer, ranked.len())
-                    || source.requests.len() >= MAX_PEER_WINDOW
-            })
-        };
+        let (SortedPeers { ranked, full_count, near, .. }, pull) = (peers, &self.pulls[&slot]);
+        let is_full = |&peer: &MemberId| self.sources.is_full(peer, self.window.get_peer_size(peer, ranked.len()));
         *full_count += ranked[*full_count..].iter().take_while(|peer| is_full(peer)).count();
         let attempt_count = usize::from(pull.attempt_count);
         let offset = usize::from(mix(slot.seq.0 ^ u64::from(slot.sender.0) << 48) as u16)
@@ -507,22 +469,13 @@ impl Requester {
         let any_faster = ranked.get(offset % ranked.len().div_ceil(2).max(1));
         let preferred = holder.or(candidates.find(|peer| !is_full(peer))).or(any_faster);
         let others = (0..near.len()).map(|index| &near[(offset + index) % near.len()]);
-        preferred.into_iter().chain(others.filter(|&peer| Some(peer) != preferred)).take(peer_count).copied().collect()
-    }
-
-    /// A peer that has never served is assumed to take longer than its round trip suggests.
-    fn rank_peers(&self, mut peers: Vec<(Duration, MemberId)>) -> Vec<MemberId> {
-        for (time, peer) in &mut peers {
-            *time = self.sources.get(peer).and_then(|source| source.response_time).unwrap_or(*time + TIMEOUT_MARGIN);
-        }
-        peers.sort_unstable();
-        peers.into_iter().map(|(_, peer)| peer).collect()
+        let chosen = preferred.into_iter().chain(others.filter(|&peer| Some(peer) != preferred)).copied();
+        chosen.filter(|&peer| !self.is_asked(peer, slot)).take(peer_count).collect()
     }
 
     /// Accepts responses to a request that is outside the window and is not repeated.
     pub fn expect_responses(&mut self, now: Duration, peer: MemberId, targets: &[Target]) {
-        let source = self.sources.entry(peer).or_default();
-        targets.iter().for_each(|target| source.record_expired_request((target.slot, now)));
+        targets.iter().for_each(|target| self.sources.expect_response(peer, target.slot, now));
     }
 
     /// Asks the next members for the messages that the usual peers do not have.
@@ -554,65 +507,10 @@ impl Requester {
 
     /// Lists the members that have served this node, which may be outside its sample.
     pub fn list_sources(&self) -> impl Iterator<Item = MemberId> + '_ {
-        self.sources.iter().filter(|(_, source)| source.response_time.is_some()).map(|(&member, _)| member)
+        self.sources.list_ranked()
     }
 
     pub fn remove_unused_sources(&mut self, now: Duration) {
-        self.sources.retain(|_, source| {
-            source.expired_requests.retain(|&(_, sent_at)| now < sent_at + RESPONSE_LIFETIME);
-            source.requests.shrink_to_fit();
-            source.expired_requests.shrink_to_fit();
-            source.response_time.is_some() || !source.requests.is_empty() || !source.expired_requests.is_empty()
-        });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_support::create_slot;
-
-    /// Every peer has a partial response.
-    struct PartialResponses {
-        byte_count: u64,
-    }
-
-    impl SendQueues for PartialResponses {
-        fn get_queued_bytes(&self, _: MemberId) -> usize {
-            0
-        }
-
-        fn get_uplink_backlog(&self) -> usize {
-            0
-        }
-
-        fn has_partial_response(&self, _: MemberId) -> bool {
-            true
-        }
-
-        fn get_response_byte_count(&self) -> u64 {
-            self.byte_count
-        }
-    }
-
-    /// Returns whether a pull is repeated within one second, after an overload with response times of 2.5 s.
-    fn is_pull_repeated(bytes_per_step: u64) -> bool {
-        let (mut requester, round_trip_time) = (Requester::default(), Duration::from_millis(100));
-        (0..100).for_each(|_| requester.queued_response_times.record_sample(Duration::ZERO, 25 * round_trip_time));
-        (0..100)
-            .for_each(|index| requester.add_missing(Duration::ZERO, create_slot(1, 1, index), Certainty::Committed));
-        for step in 0..10 {
-            let limits = PullLimits { round_trip_time, max_window_bytes: usize::MAX, uplink_rate: 1e7 };
-            let queues = PartialResponses { byte_count: bytes_per_step * u64::from(step) };
-            let peers = Vec::from_iter((1..4).map(|index| (round_trip_time, MemberId(index))));
-            let plan_pull = |slot, _| PullPlan::Request(Target { slot, id: None }, Extent::Message, None);
-            requester.poll_requests(step * round_trip_time, limits, &queues, peers, plan_pull);
-        }
-        requester.timeout_count > 0
-    }
-
-    #[test]
-    fn partial_response_prolongs_a_timeout_only_while_responses_arrive() {
-        assert_eq!([1000, 0].map(is_pull_repeated), [false, true]);
+        self.sources.remove_unused(now);
     }
 }

@@ -3,17 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::sources::RESPONSE_LIFETIME;
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
+use crate::message::MAX_MESSAGE_SIZE;
 use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage};
-use crate::types::{Class, MemberId, SendQueues, Slot, Transmit};
+use crate::types::{Class, MemberId, MessageRef, SendQueues, Slot, Transmit};
 
 /// Divided among the members, within these bounds for each.
 const MAX_QUEUED_LOOKUPS: usize = 131_072;
 const PEER_QUEUE_SIZES: (usize, usize) = (256, 1024);
-/// By then the requester has asked another member.
-const REQUEST_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_READS_PER_PEER: usize = 64;
 const MAX_READS: usize = 1024;
 /// Charged when a read starts.
@@ -26,10 +26,11 @@ const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(300);
 const CATCH_UP_COUNT: f64 = 32.0;
 /// A peer can use this fraction of the reserved rate, but all of its burst.
 const PEER_RESERVED_SHARE: f64 = 1.0 / 24.0;
-const MAX_PEER_BACKLOG: usize = 2 << 20;
+/// The transport cannot withdraw a response, so a slow session's responses wait here, where a cancellation reaches them.
+const MAX_PEER_BACKLOG: usize = 2 * MAX_MESSAGE_SIZE;
 
 /// The part of a message that a pull asks for. It is the [`LookupOwner::number`] of its read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Extent {
     Message,
     Header,
@@ -41,6 +42,8 @@ pub enum Extent {
 struct Peer {
     lookups: VecDeque<(Duration, Lookup, Extent)>,
     read_count: usize,
+    /// What remains of the byte limits of its unfinished pulls. The last response may exceed it.
+    remaining_bytes: usize,
     /// Its position in the order of service.
     served_cost: u64,
     /// Cost that is added at its next turn.
@@ -59,12 +62,29 @@ pub struct Responder {
     reserved_bucket: Bucket,
     /// Slots to report as unavailable.
     pub unavailable: BTreeMap<MemberId, Vec<Slot>>,
+    /// Slots to report as beyond the byte limit.
+    pub deferred: BTreeMap<MemberId, Vec<Slot>>,
     pub expired_count: u64,
 }
 
 impl Responder {
     pub fn is_idle(&self) -> bool {
         self.order.is_empty() && self.unavailable.is_empty()
+    }
+
+    /// Call it before the lookups of each pull.
+    pub fn start_pull(&mut self, member: MemberId, byte_limit: u32) {
+        let peer = &mut self.peers[member];
+        let is_idle = peer.lookups.is_empty() && peer.read_count == 0;
+        peer.remaining_bytes = (if is_idle { 0 } else { peer.remaining_bytes }).saturating_add(byte_limit as usize);
+    }
+
+    pub fn cancel_pulls(&mut self, member: MemberId, slots: Vec<Slot>) {
+        let (peer, slots) = (&mut self.peers[member], BTreeSet::from_iter(slots));
+        peer.lookups.retain(|&(_, lookup, _)| get_slot(lookup).is_none_or(|slot| !slots.contains(&slot)));
+        if peer.lookups.is_empty() {
+            self.order.remove(&(peer.served_cost, member));
+        }
     }
 
     /// `lookup` is a [`Lookup::Message`] or a [`Lookup::Delivery`].
@@ -76,7 +96,7 @@ impl Responder {
         }
         if peer.lookups.len() < (MAX_QUEUED_LOOKUPS / limits.member_count).clamp(PEER_QUEUE_SIZES.0, PEER_QUEUE_SIZES.1)
         {
-            peer.lookups.push_back((now + REQUEST_LIFETIME, lookup, extent));
+            peer.lookups.push_back((now + RESPONSE_LIFETIME, lookup, extent));
         } else {
             self.expired_count += 1;
         }
@@ -118,6 +138,10 @@ impl Responder {
             let peer = &mut self.peers[member];
             while peer.lookups.pop_front_if(|(expires_at, ..)| *expires_at <= now).is_some() {
                 self.expired_count += 1;
+            }
+            if peer.remaining_bytes == 0 {
+                let slots = peer.lookups.drain(..).filter_map(|(_, lookup, _)| get_slot(lookup));
+                self.deferred.entry(member).or_default().extend(slots);
             }
             let Some(&(_, lookup, extent)) = peer.lookups.front() else {
                 peer.lookups.shrink_to_fit();
@@ -173,11 +197,13 @@ impl Responder {
         if found == Found::Unreadable {
             return 0;
         }
-        let Some(message) = found.into_message() else {
-            if let Lookup::Delivery(slot) | Lookup::Message(crate::types::MessageRef { slot, .. }) = lookup {
-                self.refuse_pull(peer, slot);
+        let message = match found.into_message() {
+            Some(message) if self.peers[peer].remaining_bytes > 0 => message,
+            message => {
+                let slots = if message.is_some() { &mut self.deferred } else { &mut self.unavailable };
+                slots.entry(peer).or_default().extend(get_slot(lookup));
+                return 0;
             }
-            return 0;
         };
         // A header costs the disk as much as its message, and a copy of it does not keep the payload in memory.
         let cost = limits.get_cost(message.bytes().len());
@@ -188,12 +214,20 @@ impl Responder {
         } else {
             message.bytes().clone()
         };
+        self.peers[peer].remaining_bytes = self.peers[peer].remaining_bytes.saturating_sub(bytes.len());
         self.peers[peer].deferred_cost += cost as u64;
         self.peers[peer].reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
         self.bucket.add(cost, f64::INFINITY);
         self.reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
         transmits.push(Transmit { peer, class: Class::Pull, bytes: bytes.clone() });
         bytes.len()
+    }
+}
+
+fn get_slot(lookup: Lookup) -> Option<Slot> {
+    match lookup {
+        Lookup::Delivery(slot) | Lookup::Message(MessageRef { slot, .. }) => Some(slot),
+        _ => None,
     }
 }
 

@@ -1,9 +1,9 @@
 //! The bytes that pulls may have in flight, and the expected size of a missing message.
 //!
 //! The transport controls congestion, so requests beyond the link's capacity only wait at the responders. The window is
-//! what has arrived within two request cycles. It therefore doubles in each cycle until the link is full, and then keeps
-//! one cycle of responses queued, whatever the link's speed and delay. Each peer's share follows the same rule, so that all
-//! peers' queues take the same time.
+//! what pulls have fetched within two request cycles, plus a margin. It therefore doubles in each cycle until the link is
+//! full, and then keeps one cycle of responses queued, whatever the link's speed and delay. Each peer's share follows the
+//! same rule, so that all peers' queues take the same time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,8 +13,10 @@ use crate::member_table::MemberTable;
 use crate::message::{Header, MAX_MESSAGE_SIZE};
 use crate::types::MemberId;
 
-/// The window of an idle node.
-pub const INITIAL_WINDOW: usize = 16 * MAX_MESSAGE_SIZE;
+/// The margin while no request has been overdue, and so the window of an idle node.
+const INITIAL_WINDOW: usize = 16 * MAX_MESSAGE_SIZE;
+/// A slow uplink limits the initial window to this time of it. The downlink is assumed to be at least as fast.
+const MAX_INITIAL_TIME: Duration = Duration::from_secs(3);
 /// The weight of one message in a mean size is the inverse of this.
 const SIZE_SAMPLE_COUNT: u32 = 16;
 
@@ -35,23 +37,37 @@ impl MeanSize {
 pub struct PullWindow {
     /// Each with its size, and its source if it was pulled.
     arrivals: VecDeque<(Duration, usize, Option<MemberId>)>,
-    arrived_bytes: usize,
+    pushed_bytes: usize,
+    /// Earlier results of [`crate::types::SendQueues::get_response_byte_count`], each with the time at which it ended.
+    response_byte_counts: VecDeque<(Duration, u64)>,
+    response_byte_count: u64,
     served_bytes: MemberTable<usize>,
     sender_sizes: MemberTable<MeanSize>,
     overall_size: MeanSize,
     header_size: MeanSize,
-    is_reduced: bool,
+    /// Set from an overdue request until no request is in flight: the initial window may exceed the link.
+    pub is_reduced: bool,
 }
 
 impl PullWindow {
     pub fn record_arrival(&mut self, now: Duration, header: &Header, extent: Extent, source: Option<MemberId>) {
         let size = if extent == Extent::Header { header.bytes().len() } else { header.message_size() };
         self.arrivals.push_back((now, size, source));
-        source.into_iter().for_each(|peer| self.served_bytes[peer] += size);
-        self.arrived_bytes += size;
-        self.sender_sizes[header.slot().sender].record_size(header.message_size());
-        self.overall_size.record_size(header.message_size());
+        *source.map_or(&mut self.pushed_bytes, |peer| &mut self.served_bytes[peer]) += size;
+        self.record_size(header.slot().sender, header.message_size());
         self.header_size.record_size(header.bytes().len());
+    }
+
+    /// The count includes partial responses, since one message can take many cycles. Returns whether it has changed.
+    pub fn record_response_bytes(&mut self, now: Duration, byte_count: u64) -> bool {
+        let previous_count = std::mem::replace(&mut self.response_byte_count, byte_count);
+        self.response_byte_counts.extend((previous_count != byte_count).then_some((now, previous_count)));
+        previous_count != byte_count
+    }
+
+    pub fn record_size(&mut self, sender: MemberId, message_size: usize) {
+        self.sender_sizes[sender].record_size(message_size);
+        self.overall_size.record_size(message_size);
     }
 
     pub fn estimate_size(&self, sender: MemberId, extent: Extent) -> usize {
@@ -60,46 +76,27 @@ impl PullWindow {
         mean.map_or(MAX_MESSAGE_SIZE, |mean| mean.size as usize)
     }
 
-    /// Returns whether `in_flight_bytes` take less than one cycle at the rate at which pulls have lately been served.
-    pub fn is_draining(&self, in_flight_bytes: usize) -> bool {
-        2 * in_flight_bytes < self.served_bytes.values().sum()
-    }
-
-    /// Returns whether the initial window is reduced to one message.
-    pub fn is_reduced(&self) -> bool {
-        self.is_reduced
-    }
-
-    /// Returns what `peer` has served within the last two cycles.
-    pub fn get_served_bytes(&self, peer: MemberId) -> usize {
-        self.served_bytes[peer]
-    }
-
     /// The initial window fits the faster half of the peers, so the slower half is asked only if that fails.
     pub fn get_peer_size(&self, peer: MemberId, peer_count: usize) -> usize {
-        self.served_bytes[peer] + (INITIAL_WINDOW / peer_count.div_ceil(2)).max(MAX_MESSAGE_SIZE)
+        self.served_bytes[peer] + (INITIAL_WINDOW / peer_count.div_ceil(2).max(1)).max(MAX_MESSAGE_SIZE)
     }
 
-    /// `cycle_time` is the time from a request to the one that its response permits, without queues. A `response_time`
-    /// above two cycles and the `overdue_bytes` of expired requests show that the initial window exceeds the link. They
-    /// reduce only that part, so that slow peers cannot close the window.
-    pub fn update_size(
-        &mut self,
-        now: Duration,
-        cycle_time: Duration,
-        response_time: Duration,
-        overdue_bytes: usize,
-        max_initial_size: f64,
-    ) -> usize {
+    /// `cycle_time` is the time from a request to the one that its response permits, without queues.
+    pub fn expire_arrivals(&mut self, now: Duration, cycle_time: Duration) {
         while let Some((_, size, source)) =
             self.arrivals.pop_front_if(|(arrived_at, ..)| now >= *arrived_at + 2 * cycle_time)
         {
-            self.arrived_bytes -= size;
-            source.into_iter().for_each(|peer| self.served_bytes[peer] -= size);
+            *source.map_or(&mut self.pushed_bytes, |peer| &mut self.served_bytes[peer]) -= size;
         }
-        let full_size = max_initial_size.min(INITIAL_WINDOW as f64);
-        let size = full_size * (2 * cycle_time).div_duration_f64(response_time).min(1.0) - overdue_bytes as f64;
-        self.is_reduced = size < MAX_MESSAGE_SIZE as f64;
-        self.arrived_bytes + MAX_MESSAGE_SIZE.max(size as usize)
+        while self.response_byte_counts.pop_front_if(|(ended_at, _)| now >= *ended_at + 2 * cycle_time).is_some() {}
+    }
+
+    /// Pushes prove the link's speed too, so withheld requests cannot reduce the window of a busy node.
+    pub fn get_size(&self, uplink_rate: f64) -> usize {
+        let initial_size = INITIAL_WINDOW.min((uplink_rate * MAX_INITIAL_TIME.as_secs_f64()) as usize);
+        let margin = if self.is_reduced { self.pushed_bytes } else { usize::MAX };
+        let pulled_bytes =
+            self.response_byte_counts.front().map_or(0, |(_, count)| self.response_byte_count.saturating_sub(*count));
+        pulled_bytes as usize + margin.min(initial_size).max(MAX_MESSAGE_SIZE)
     }
 }

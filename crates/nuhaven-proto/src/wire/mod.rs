@@ -43,7 +43,8 @@ pub enum Packet {
     Query(Vec<Slot>),
     Answers(Vec<Answer>),
     /// Answered with messages in the pull class, and with `Unavailable` for those that the receiver does not hold.
-    Pull(Vec<Target>),
+    /// The number is a byte limit. Once the responses have reached it, the other targets are `Deferred`.
+    Pull(Vec<Target>, u32),
     Unavailable(Vec<Slot>),
     /// Asks to become or remain the receiver's child.
     Attach,
@@ -68,7 +69,10 @@ pub enum Packet {
     /// The last delivery in each of the oldest such chains.
     Chains(Vec<MessageRef>),
     /// Like `Pull`, but each response ends before its payload.
-    HeaderPull(Vec<Target>),
+    HeaderPull(Vec<Target>, u32),
+    Deferred(Vec<Slot>),
+    /// Withdraws the pulls of these slots.
+    CancelPull(Vec<Slot>),
     Fence(Box<FencePacket>),
     /// Asks how far the receiver has come in the chain of each slot. With an id, it compares the original there too.
     StabilityQuery(Vec<Target>),
@@ -93,8 +97,10 @@ impl Packet {
             Self::Answers(answers) => answers.len() <= MAX_QUERY_SLOTS && answers.iter().all(Answer::is_valid),
             Self::ChainQuery(intervals) => intervals.len() <= MAX_QUERY_SLOTS,
             Self::Chains(references) => references.len() <= MAX_QUERY_SLOTS,
-            Self::Pull(targets) | Self::HeaderPull(targets) => targets.len() <= MAX_PULL_TARGETS,
-            Self::Unavailable(slots) => slots.len() <= MAX_PULL_TARGETS,
+            Self::Pull(targets, _) | Self::HeaderPull(targets, _) => targets.len() <= MAX_PULL_TARGETS,
+            Self::Unavailable(slots) | Self::Deferred(slots) | Self::CancelPull(slots) => {
+                slots.len() <= MAX_PULL_TARGETS
+            }
             Self::Search(search) => search.ranges.len() <= MAX_SEARCH_RANGES,
             Self::Holdings(holdings) => holdings.ranges.len() <= MAX_SEARCH_RANGES * MAX_HELD_RUNS,
             Self::Fence(packet) => {

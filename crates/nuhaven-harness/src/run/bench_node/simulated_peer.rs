@@ -190,7 +190,7 @@ impl SimulatedPeer {
                 let answers = slots.into_iter().map(|slot| self.voter.answer_query(traffic, slot));
                 self.send_packet(&Packet::Answers(answers.collect()));
             }
-            Packet::Pull(targets) => {
+            Packet::Pull(targets, _) => {
                 let messages = targets.into_iter().filter_map(|target| traffic.find_message(target.slot));
                 self.output.extend(messages.map(|message| (Class::Pull, message.bytes().clone())));
             }
