@@ -123,7 +123,7 @@ are the reasons for the present design.
 | [vote-binding](vote-binding.md) | Group hashes for votes per message |
 | [cpu](cpu.md), [cpu-per-delivery](cpu-per-delivery.md) | CPU time per delivery |
 | [cpu-overload](cpu-overload.md) | Collapse under a lack of CPU |
-| [catch-up](catch-up.md), [catch-up-cpu](catch-up-cpu.md), [backlog-fetch](backlog-fetch.md) | Fetching a backlog |
+| [pulls-and-catch-up](pulls-and-catch-up.md), [catch-up](catch-up.md), [catch-up-cpu](catch-up-cpu.md), [backlog-fetch](backlog-fetch.md) | Fetching a backlog |
 | [fair-budget](fair-budget.md), [send-window](send-window.md) | Sharing the budget, and senders' backlogs |
 | [relay-load](relay-load.md), [full-uplinks](full-uplinks.md) | Saturated relays and uplinks |
 | [cap-and-geojson](cap-and-geojson.md) | Where documents are parsed, and the subject of a revised alert |

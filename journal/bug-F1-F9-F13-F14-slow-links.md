@@ -1,4 +1,4 @@
-# F1, F9, F13, F14: delays on slow links (F9 is open)
+# F1, F9, F13, F14: delays on slow links
 
 Real processes of release 0.6.0 showed all four; the finds are model-labelled. Each has a test in virtual time, and a control
 without the trigger. The figures are of one seed, and precede the [fixes](#fixes).
@@ -20,7 +20,7 @@ a late arrival undoes no reduction. The sender retransmitted 992 datagrams altho
 carried 0.33 Mbit/s. That is worse than the p99 of 9 s on real processes, where six sessions shared the load and the delay had only two values.
 
 **F9.** `Publisher::maintain_phase` starts no fence while the node recovers, and `maintain_recovery` waits for the targets of every sender. The update arrived only
-when the node had all 225 updates of the backlog. After a partition, the node keeps its term and had 6 of them. A fix must separate what the fence needs from the rest of the recovery.
+when the node had all 225 updates of the backlog. After a partition, the node keeps its term and had 6 of them. [The fix](pulls-and-catch-up.md) separates what the fence needs from the rest of the recovery.
 
 **F13.** A policer drops without a queue, so the delay gives no signal, and the window stops at `MIN_LOSSY_WINDOW`, 32 KiB. Six such windows per 40 ms are
 over three times the limit. The senders sent 10,670 datagrams, of which 3,948 arrived. By calculation, that exhausts each session's retransmit credit, after which

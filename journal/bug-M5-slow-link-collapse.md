@@ -87,3 +87,5 @@ Simulated seconds with the tests' seed; one run each. None of these changes pass
 
 The first change removes most timeouts and still loses two thirds of the link, so timeouts are not the only cause. By reading, a fix needs a byte limit in each pull that the responder applies,
 and responses that the transport can withdraw. That was not built.
+
+The [fourth attempt](pulls-and-catch-up.md) built the byte limit.

@@ -1,4 +1,4 @@
-# M70 (open): the pull timeout outlasts a slow link
+# M70: the pull timeout outlasts a slow link
 
 **Found by** fault schedule 1700247 at 11664bf, and traced by a developer (model-labelled). Release 0.5.0 passes that seed. It has the same timeouts and choice of peers, so by reading only its timing differs. Not run on real processes.
 
@@ -8,6 +8,6 @@
 - The unanswered requests kept the outstanding bytes high, so the link counted as loaded, and the old response times stayed in use.
 - They also filled the window, so other pulls were queued. With such a queue, a repeated attempt asks only one member.
 
-**Not fixed.** No attempt was made. Both rules protect a link that really is full ([M5](bug-M5-slow-link-collapse.md)). A fix could derive the load from the bytes that arrive.
+**Fix.** [Timeouts no longer depend on earlier response times](pulls-and-catch-up.md). Both rules protect a link that really is full ([M5](bug-M5-slow-link-collapse.md)).
 
-**Test.** `known_issue_m70_withheld_pulls_after_a_slow_link_exceed_the_totality_limit` runs the seed, so a change of timing can end its failure.
+**Test.** `withheld_pulls_after_a_slow_link_keep_the_totality_limit` runs the seed.
