@@ -356,7 +356,7 @@ impl Requester {
         pull.attempt_count += 1;
         // A late response may be merely queued, so further copies take only room that no other message needs.
         let max_count = match pull.refusal_count {
-            0 if pull.attempt_count <= 2 || !self.queued_committed.is_empty() => 1,
+            0 if !self.queued_committed.is_empty() => 1,
             0 => (room / MAX_MESSAGE_SIZE).max(1),
             _ => usize::MAX,
         };
@@ -456,7 +456,7 @@ impl Requester {
         SortedPeers { ranked, full_count: 0, near, round_trip_times }
     }
 
-    /// Attackers can take all the top ranks by serving their own messages, so an attempt asks one peer by rank.
+    /// Attackers can take all the top ranks by serving their own messages, so a retry asks at least one peer by distance.
     fn choose_peers(&self, peers: &mut SortedPeers, slot: Slot, peer_count: usize) -> Vec<MemberId> {
         let (SortedPeers { ranked, full_count, near, .. }, pull) = (peers, &self.pulls[&slot]);
         let is_full = |&peer: &MemberId| self.sources.is_full(peer, self.window.get_peer_size(peer, ranked.len()));
@@ -467,7 +467,10 @@ impl Requester {
         let holder = ranked.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder);
         let mut candidates = ranked.iter().cycle().skip(*full_count + attempt_count - 1).take(ranked.len());
         let any_faster = ranked.get(offset % ranked.len().div_ceil(2).max(1));
-        let preferred = holder.or(candidates.find(|peer| !is_full(peer))).or(any_faster);
+        let preferred = holder
+            .or(candidates.find(|peer| !is_full(peer)))
+            .or(any_faster)
+            .filter(|_| attempt_count == 1 || peer_count > 1);
         let others = (0..near.len()).map(|index| &near[(offset + index) % near.len()]);
         let chosen = preferred.into_iter().chain(others.filter(|&peer| Some(peer) != preferred)).copied();
         chosen.filter(|&peer| !self.is_asked(peer, slot)).take(peer_count).collect()

@@ -255,12 +255,12 @@ mod tests {
     fn probe_that_overtakes_a_slow_peer_frees_the_window() {
         let mut sources = Sources::default();
         add_request(&mut sources, Duration::ZERO, 1);
-        assert_eq!(poll_stages(&mut sources, 4, 4), [Stage::Overdue]);
-        assert!(sources.is_probe_due(DELAY * 4));
-        let probe = add_request(&mut sources, DELAY * 4, 2);
-        assert!(!sources.is_probe_due(DELAY * 5));
+        assert_eq!(poll_stages(&mut sources, 8, 8), [Stage::Overdue]);
+        assert!(sources.is_probe_due(DELAY * 8));
+        let probe = add_request(&mut sources, DELAY * 8, 2);
+        assert!(!sources.is_probe_due(DELAY * 9));
         sources.take_request(MemberId(2), probe.slot).unwrap();
-        sources.record_response(DELAY * 5, MemberId(2), &probe, 1000);
-        assert_eq!((poll_stages(&mut sources, 5, 5), sources.requested_bytes), (vec![Stage::Abandoned], 0));
+        sources.record_response(DELAY * 9, MemberId(2), &probe, 1000);
+        assert_eq!((poll_stages(&mut sources, 9, 9), sources.requested_bytes), (vec![Stage::Abandoned], 0));
     }
 }
