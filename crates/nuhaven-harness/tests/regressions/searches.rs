@@ -246,7 +246,9 @@ fn searching_node_votes_for_the_senders_whose_history_it_has() {
     run.apply_operations(&[Restart], &[RETURNING]);
     SlowSearch::start(&mut run, |_| true).run_until(&mut run, RESTART_MS + 13_000);
     assert!(!run.is_ready(RETURNING), "precondition: the search waits for the holder");
-    assert_eq!(run.list_publications(3)[100..], [unrelated, vec![related]].concat());
+    // Two senders' updates have no order without a link.
+    let delivered: (Vec<_>, Vec<_>) = run.list_publications(3)[100..].iter().partition(|&&index| index != related);
+    assert_eq!(delivered, (unrelated, vec![related]));
     assert_eq!(run.simulation.get_engine(RETURNING).get_counters().following_starts, 0);
 }
 

@@ -329,8 +329,14 @@ impl Requester {
             .or_else(|| (self.open_holes.len() < MAX_OPEN_HOLES).then(|| pop_slot(Certainty::Hole))?)
     }
 
-    /// Returns the number of peers to ask for `slot` now. `room` is the unused part of the window.
-    fn start_attempt(&mut self, now: Duration, slot: Slot, certainty: Option<Certainty>, room: usize) -> usize {
+    /// Returns the number of peers to ask for `slot` now. The window has room for `fitting_count` copies.
+    fn start_attempt(
+        &mut self,
+        now: Duration,
+        slot: Slot,
+        certainty: Option<Certainty>,
+        fitting_count: usize,
+    ) -> usize {
         if certainty == Some(Certainty::Hole) && !self.failed_holes[slot.sender].try_take(now, FAILED_HOLE_RATE, 1.0) {
             return 0;
         }
@@ -357,7 +363,7 @@ impl Requester {
         // A late response may be merely queued, so further copies take only room that no other message needs.
         let max_count = match pull.refusal_count {
             0 if !self.queued_committed.is_empty() => 1,
-            0 => (room / MAX_MESSAGE_SIZE).max(1),
+            0 => fitting_count.max(1),
             _ => usize::MAX,
         };
         usize::from(pull.attempt_count).min(MAX_PARALLEL_REQUESTS).min(max_count)
@@ -401,8 +407,9 @@ impl Requester {
                 continue;
             }
             let peers = peers.get_or_insert_with(|| self.sort_peers(usable_peers.clone()));
-            let room = window.saturating_sub(self.sources.requested_bytes);
-            let peer_count = self.start_attempt(now, slot, new_certainty, room);
+            let size = self.window.estimate_size(slot.sender, extent);
+            let fitting_count = window.saturating_sub(self.sources.requested_bytes) / size;
+            let peer_count = self.start_attempt(now, slot, new_certainty, fitting_count);
             if peer_count == 0 {
                 continue;
             }
@@ -418,7 +425,6 @@ impl Requester {
                     break;
                 }
             }
-            let size = self.window.estimate_size(slot.sender, extent);
             // Holes are outside the window.
             let expected_size = if certainty == Certainty::Hole { 0 } else { size };
             for peer in chosen {
