@@ -281,7 +281,6 @@ fn network_with_branch_relays_and_short_tags_tolerates_attacks() {
         &["dropped_payloads", "false_index_frames", "evidence_records", "monitored_votes"],
     );
     assert_eq!(report["delivered_everywhere"], report["published"]);
-    println!("{} {}", report["latency_ms"], report["engine_counters"]); //SCRATCH
     assert!(report["latency_ms"]["p99"].as_f64().unwrap() < 2000.0, "{}", report["latency_ms"]);
 }
 

@@ -295,7 +295,8 @@ impl Requester {
                 self.retries.push_front((now, slot));
                 continue;
             }
-            (self.timeout_count, self.window.is_reduced) = (self.timeout_count + 1, true);
+            self.timeout_count += 1;
+            self.window.is_reduced |= queues.has_partial_response(peer);
             match self.pulls.get_mut(&slot) {
                 Some(pull) => pull.overdue_peers.push(peer),
                 None => self.cancellations.entry(peer).or_default().push(slot),

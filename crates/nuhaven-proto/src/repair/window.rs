@@ -13,7 +13,7 @@ use crate::member_table::MemberTable;
 use crate::message::{Header, MAX_MESSAGE_SIZE};
 use crate::types::MemberId;
 
-/// The margin while no request has been overdue, and so the window of an idle node.
+/// The margin while no partial response has been overdue, and so the window of an idle node.
 const INITIAL_WINDOW: usize = 16 * MAX_MESSAGE_SIZE;
 /// A slow uplink limits the initial window to this time of it. The downlink is assumed to be at least as fast.
 const MAX_INITIAL_TIME: Duration = Duration::from_secs(3);
@@ -45,7 +45,7 @@ pub struct PullWindow {
     sender_sizes: MemberTable<MeanSize>,
     overall_size: MeanSize,
     header_size: MeanSize,
-    /// Set from an overdue request until no request is in flight: the initial window may exceed the link.
+    /// Set from an overdue partial response until no request is in flight: the initial window may exceed the link.
     pub is_reduced: bool,
 }
 
@@ -91,7 +91,7 @@ impl PullWindow {
         while self.response_byte_counts.pop_front_if(|(ended_at, _)| now >= *ended_at + 2 * cycle_time).is_some() {}
     }
 
-    /// Pushes prove the link's speed too, so withheld requests cannot reduce the window of a busy node.
+    /// Pushes prove the link's speed too, so slow peers cannot reduce the window of a busy node.
     pub fn get_size(&self, uplink_rate: f64) -> usize {
         let initial_size = INITIAL_WINDOW.min((uplink_rate * MAX_INITIAL_TIME.as_secs_f64()) as usize);
         let margin = if self.is_reduced { self.pushed_bytes } else { usize::MAX };
