@@ -18,15 +18,16 @@ use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{
     Class, EmptyQueues, KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot, Transmit, Votes,
 };
+use nuhaven_proto::unit::Unit;
 use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_proto::wire::{
-    self, ChainReport, ChainVotes, FencePacket, FenceReply, FenceRequest, Frame, Packet, ReceiptPacket, Reroute,
-    RoutedMessage, SignedRequest, TagSize,
+    self, ChainReport, ChainVotes, FencePacket, FenceReply, FenceRequest, Frame, Packet, ReceiptPacket, SignedRequest,
+    TagSize,
 };
 use nuhaven_store::{Config, Flusher, MemoryFileSystem};
 
 const BYZANTINE: MemberId = MemberId(MEMBER_COUNT as u16 - 1);
-const CLASSES: [Class; 5] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull];
+const CLASSES: [Class; 6] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull, Class::Shard];
 const MAX_STEP_COUNT: usize = 48;
 const POLLS_PER_DELIVERY: usize = 6;
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
@@ -46,9 +47,10 @@ enum Step<'a> {
         seq: u8,
         prev: u8,
         body: Body,
-        route_and_nonce: Option<(u16, u32)>,
+        /// Offers it in a unit with this nonce.
+        nonce: Option<u16>,
     },
-    /// Like `SendSigned`, but in the first slot of a new term, and on the route of each receiver.
+    /// Like `SendSigned`, but in the first slot of a new term, and pushed to each receiver.
     OpenTerm {
         excluded_receiver: Option<u8>,
         body: Body,
@@ -254,14 +256,27 @@ impl<'a> Network<'a> {
         Some(FencePacket::Reply(FenceReply { nonce, roster_version, accepted, previous, slots: slots.collect() }))
     }
 
+    fn send_offers(&mut self, receiver_mask: u8, message: &Message, nonce: u16) {
+        let roster = self.nodes[BYZANTINE.index()].0.rosters().current().roster().clone();
+        let topology = Topology::new(&roster);
+        let unit = Unit::new(std::slice::from_ref(message), nonce, topology.compute_data_shard_count(1.0).max(2));
+        let (_, offers) = unit.encode(topology.stripe_count()).sign_offers(roster.federation, &KEYS[BYZANTINE.index()]);
+        for (member, offer) in topology.members().iter().zip(offers) {
+            self.send_packet(receiver_mask & 1 << member.0, Class::Inject as u8, &offer.encode());
+        }
+    }
+
     fn run_step(&mut self, step: Step<'a>) {
         match step {
             Step::SendRaw { receiver_mask, class_index, bytes } => {
                 self.send_packet(receiver_mask, class_index, &Bytes::copy_from_slice(bytes))
             }
-            Step::SendSigned { receiver_mask, class_index, seq, prev, body, route_and_nonce } => {
+            Step::SendSigned { receiver_mask, class_index, seq, prev, body, nonce } => {
                 if let Some(message) = self.sign_body(select_seq(seq), self.get_reference(prev), body) {
-                    self.send_packet(receiver_mask, class_index, &encode_routed(&message, route_and_nonce));
+                    match nonce {
+                        Some(nonce) => self.send_offers(receiver_mask, &message, nonce),
+                        None => self.send_packet(receiver_mask, class_index, message.bytes()),
+                    }
                     self.add_signed_message(message);
                 }
             }
@@ -273,8 +288,7 @@ impl<'a> Network<'a> {
                 for receiver in
                     (0..BYZANTINE.0).filter(|&member| Some(member as u8) != excluded_receiver.map(|index| index % 4))
                 {
-                    let route = Topology::new(&roster).get_home_route(MemberId(receiver)) as u16;
-                    self.send_packet(1 << receiver, Class::Push as u8, &encode_routed(&message, Some((route, 0))));
+                    self.send_packet(1 << receiver, Class::Push as u8, message.bytes());
                 }
                 self.add_signed_message(message);
                 (0..POLLS_PER_DELIVERY).for_each(|_| self.poll_nodes());
@@ -404,12 +418,6 @@ impl<'a> Network<'a> {
             }
         }
     }
-}
-
-fn encode_routed(message: &Message, route_and_nonce: Option<(u16, u32)>) -> Bytes {
-    let (key, MessageRef { slot, id }) = (&KEYS[BYZANTINE.index()], message.header().reference());
-    let sign_reroute = |(route, nonce)| Box::new(Reroute::sign(key, slot.seq.roster_version(), id, route, nonce));
-    RoutedMessage { message: message.clone(), reroute: route_and_nonce.map(sign_reroute) }.encode()
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{Content, Draft, Header, Message, MessageError};
 use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
+use nuhaven_proto::types::MAX_PACKET_SIZE;
 use nuhaven_proto::types::{KeyHash, MessageRef, Seq, Slot};
-use nuhaven_proto::wire::RoutedMessage;
+use nuhaven_proto::wire::{Offer, ShardEntries, ShardPackets};
 
 pub const MEMBER_COUNT: usize = 5;
 pub const AUTHORITY_SEED: [u8; 32] = [255; 32];
@@ -61,8 +62,14 @@ pub fn check_encoding(bytes: Bytes) {
         assert_eq!(Header::decode(original.bytes().clone()), Ok(original));
         assert_eq!(Header::decode(header.bytes().clone()), Ok(header));
     }
-    if let Some(routed) = RoutedMessage::decode(bytes.clone()) {
-        assert_eq!(routed.encode(), bytes);
+    if let Some(offer) = Offer::decode(&bytes) {
+        assert_eq!(offer.encode(), bytes);
+        assert!(offer.descriptor.first <= offer.descriptor.last());
+    }
+    if let Some(mut entries) = ShardEntries::decode(&bytes).filter(|_| bytes.len() <= MAX_PACKET_SIZE) {
+        let (mut packets, version) = (ShardPackets::default(), entries.roster_version);
+        entries.by_ref().for_each(|entry| packets.push_entry(version, entry));
+        assert!(packets.into_packets().all(|packet| packet == bytes[..bytes.len() - entries.rest.len()]));
     }
     if let Ok(message) = Message::decode(bytes) {
         assert_eq!(message.to_content().check_limits(), Ok(()));

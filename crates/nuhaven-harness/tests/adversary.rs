@@ -79,11 +79,12 @@ macro_rules! define_simulated_tests {
 
 define_simulated_tests! {
     silent: ignored_packets;
-    drop_all: dropped_payloads, parent_changes;
-    drop_late: dropped_payloads, parent_changes;
+    drop_all: dropped_payloads, decoded_units;
+    drop_late: dropped_payloads, decoded_units;
     drop_some: dropped_payloads, pulled_messages;
     drop_repeat: repeated_pushes, duplicate_messages;
-    delay_all: delayed_packets, parent_changes;
+    delay_all: delayed_packets, decoded_units;
+    delay_shards: delayed_packets, decoded_units;
     delay_read: slow_read_rounds, ignored_packets;
     equivocate_even: equivocation_broadcasts, equivocation_vote_frames, evidence_records;
     equivocate_threshold: equivocation_broadcasts, equivocation_vote_frames, evidence_records;
@@ -117,8 +118,12 @@ define_simulated_tests! {
     flood_pull: flood_pulls, expired_pulls;
     flood_snapshot: snapshot_requests;
     flood_votes: unknown_vote_frames, refused_requests;
-    drop_return: returned_messages;
-    drop_capture: partially_sent_messages, dropped_payloads, parent_changes;
+    drop_return: returned_shards;
+    withhold_shards: partially_offered_units, requested_shards, regenerated_shards, byzantine_deliveries;
+    lie_shards: corrupt_shard_packets, corrupt_units, invalid_signatures;
+    lie_unit: false_units, corrupt_units, invalid_signatures;
+    flood_shards: flood_shard_packets;
+    drop_offers: dropped_payloads, decoded_units;
     withhold_chains: voter_chains;
     withhold_commit: partial_commit_frames, byzantine_deliveries;
     withhold_burst: partially_sent_messages, pulled_messages, byzantine_deliveries;
@@ -130,7 +135,7 @@ define_simulated_tests! {
     flood_imitate: imitated_messages, byzantine_deliveries;
     flood_hub: imitated_messages, byzantine_deliveries;
     flood_borrow: imitated_messages, byzantine_deliveries;
-    flood_reroute: flood_reroutes, duplicate_messages;
+    flood_resend: flood_resends, duplicate_messages;
     flood_merged: flood_merged_frames, frame_requests;
     flood_allowance: allowance_packets, refused_requests;
     equivocate_carrier: equivocating_carriers, byzantine_deliveries, renumbered_records;
@@ -258,9 +263,9 @@ fn growing_roster_tolerates_false_votes() {
     assert_eq!(report["delivered_everywhere"], 160);
 }
 
-/// Above 400 members a stripe has several routes, and so branch relays. Above 200 voters, tags are short.
+/// Above 64 members a stripe has members that are no root. Above 200 voters, tags are short.
 #[test]
-fn network_with_branch_relays_and_short_tags_tolerates_attacks() {
+fn network_with_large_stripes_and_short_tags_tolerates_attacks() {
     let arguments = ScenarioArguments {
         node_count: 420,
         rate: 50.0,
@@ -273,7 +278,7 @@ fn network_with_branch_relays_and_short_tags_tolerates_attacks() {
     let options = Options { monitor: true, ..Options::default() };
     let simulation = Simulation::new(Scenario::new(&arguments).unwrap(), options).unwrap();
     let (roster, topology) = (simulation.roster().roster(), Topology::new(simulation.roster().roster()));
-    assert!(topology.route_count() > topology.stripe_count());
+    assert!(topology.iter_stripe(0).len() > 2);
     assert_eq!(choose_tag_size(roster.thresholds.sample_size), TagSize::Short);
     let report = serde_json::to_value(simulation.finish()).unwrap();
     assert_attack_is_tolerated(

@@ -185,7 +185,7 @@ pub mod tests {
     fn handshake_agrees_with_the_default_back_end_of_snow() {
         let (mut identity, peer_key) = create_side(0);
         let mut initiator = Initiator::new(&mut identity, &peer_key, Duration::ZERO).unwrap();
-        let prologue = [&b"nuhaven\x06"[..], &[0; 16], &[0, 0, 1, 0], &initiator.timestamp.to_le_bytes()].concat();
+        let prologue = [&b"nuhaven\x07"[..], &[0; 16], &[0, 0, 1, 0], &initiator.timestamp.to_le_bytes()].concat();
         let (secret, public_key) =
             (NodeKey::from_seed([1; 32]).transport_secret(), NodeKey::from_seed([0; 32]).public_keys().transport);
         let builder = snow::Builder::new(NOISE_PROTOCOL.parse().unwrap()).prologue(&prologue).unwrap();

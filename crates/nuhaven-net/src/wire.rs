@@ -34,7 +34,7 @@ use std::{ops::Range, time::Duration};
 use bytes::{Buf, BufMut};
 use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId};
 
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = 7;
 pub const INITIATION: u8 = 0;
 pub const RESPONSE: u8 = 1;
 pub const DATA: u8 = 2;

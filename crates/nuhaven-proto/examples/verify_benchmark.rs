@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{Draft, Header};
-use nuhaven_proto::verify::{BatchVerifier, Verifier};
+use nuhaven_proto::verify::{BatchVerifier, SignedId, Verifier};
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha12Rng;
 
@@ -18,10 +18,10 @@ const ROUND_COUNT: usize = 7;
 struct ZebraVerifier(ChaCha12Rng);
 
 impl Verifier for ZebraVerifier {
-    fn verify_signatures(&mut self, batch: &[([u8; 32], &Header)]) -> Vec<bool> {
+    fn verify_signed_ids(&mut self, batch: &[SignedId]) -> Vec<bool> {
         use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
-        let items = batch.iter().map(|(key, header)| {
-            batch::Item::from((VerificationKeyBytes::from(*key), Signature::from(header.signature()), &header.id().0))
+        let items = batch.iter().map(|SignedId { key, id, signature }| {
+            batch::Item::from((VerificationKeyBytes::from(*key), Signature::from(*signature), id))
         });
         let mut verifier = batch::Verifier::new();
         items.clone().for_each(|item| verifier.queue(item));

@@ -39,7 +39,7 @@ pub struct Settings {
     /// Minimum time between batches. A batch verifies signatures, counts votes, applies the rules and syncs the log.
     pub batch_interval: Duration,
     pub uplink_bytes_per_second: u64,
-    /// Whether this node accepts children in a relay tree.
+    /// Whether this node relays the shards of other members.
     pub is_relay: bool,
     /// [`WORKING_SPACE_BYTES`], except in tests that fill it with a short backlog.
     pub working_space_bytes: u64,
@@ -173,6 +173,11 @@ impl Limits {
     /// The cost of an encoded message. A small one costs as much as makes the budget's message rate its byte rate.
     pub fn get_cost(&self, message_size: usize) -> f64 {
         self.min_cost.max(message_size as f64)
+    }
+
+    /// Returns whether costs mean the same under `other`.
+    pub fn has_same_budget(&self, other: &Self) -> bool {
+        (self.budget_rate, self.min_cost) == (other.budget_rate, other.min_cost)
     }
 
     /// Applies the result of [`crate::types::SendQueues::get_reduced_uplink_rate`].

@@ -37,6 +37,6 @@ pub mod verify;
 mod votes;
 pub mod wire;
 
-pub use relay::topology;
+pub use relay::{code, topology, unit};
 
 pub use publisher::MAX_OUTBOX_MESSAGES;

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use crate::member_table::MemberTable;
-use crate::message::Header;
+use crate::message::{Header, Message};
+use crate::relay::CheckedOffer;
 use crate::roster::RosterHistory;
 use crate::types::{Class, MemberId};
-use crate::verify::Verifier;
-use crate::wire::RoutedMessage;
+use crate::verify::{SignedId, Verifier};
 
 /// Honest members relay only what they have verified.
 const FORGERY_BAN: Duration = Duration::from_secs(300);
@@ -15,11 +15,20 @@ const MAX_BATCH_SIZE: usize = 512;
 
 pub struct Arrival {
     pub peer: MemberId,
+    /// [`Class::Shard`] if it was decoded, which includes the check of its payload.
     pub class: Class,
+    /// The member that is banned if it is invalid.
+    pub culprit: Option<MemberId>,
     pub signing_key: [u8; 32],
     /// The key that signs the original, which a carrier may have under an older roster version.
     pub origin_key: [u8; 32],
-    pub routed: RoutedMessage,
+    pub message: Message,
+}
+
+pub struct OfferArrival {
+    pub peer: MemberId,
+    pub signed_id: SignedId,
+    pub offer: CheckedOffer,
 }
 
 /// The response to a pull of a header.
@@ -33,6 +42,9 @@ pub struct Payloads {
     verifier: Box<dyn Verifier>,
     arrivals: Vec<Arrival>,
     header_arrivals: Vec<HeaderArrival>,
+    offers: Vec<OfferArrival>,
+    verified_offers: Vec<CheckedOffer>,
+    pub invalid_offer_count: u64,
     banned_until: MemberTable<Duration>,
     /// Whether the peer has advertised this node's current roster. Until then it may be on a branch with other keys, under
     /// which it has verified what is invalid here.
@@ -45,6 +57,9 @@ impl Payloads {
             verifier,
             arrivals: Vec::new(),
             header_arrivals: Vec::new(),
+            offers: Vec::new(),
+            verified_offers: Vec::new(),
+            invalid_offer_count: 0,
             banned_until: MemberTable::default(),
             has_same_roster: MemberTable::default(),
         }
@@ -71,6 +86,12 @@ impl Payloads {
         (self.banned_until, self.has_same_roster) = Default::default();
     }
 
+    /// Offers are checked against the topology of one roster version.
+    pub fn clear_offers(&mut self) {
+        self.offers.clear();
+        self.verified_offers.clear();
+    }
+
     pub fn clear_arrivals(&mut self) {
         self.arrivals.clear();
         self.header_arrivals.clear();
@@ -84,15 +105,35 @@ impl Payloads {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.arrivals.is_empty() && self.header_arrivals.is_empty()
+        self.arrivals.is_empty()
+            && self.header_arrivals.is_empty()
+            && self.offers.is_empty()
+            && self.verified_offers.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
-        self.arrivals.len() + self.header_arrivals.len() >= MAX_BATCH_SIZE
+        self.arrivals.len() + self.header_arrivals.len() + self.offers.len() >= MAX_BATCH_SIZE
     }
 
     pub fn push_arrival(&mut self, arrival: Arrival) {
         self.arrivals.push(arrival);
+    }
+
+    /// Drops the copy of the second root.
+    pub fn push_offer(&mut self, arrival: OfferArrival) {
+        if !self.offers.iter().any(|other| other.offer.key == arrival.offer.key && other.signed_id == arrival.signed_id)
+        {
+            self.offers.push(arrival);
+        }
+    }
+
+    /// Returns the offers that [`Self::verify_batch`] has found valid.
+    pub fn take_verified_offers(&mut self) -> Vec<CheckedOffer> {
+        std::mem::take(&mut self.verified_offers)
+    }
+
+    pub fn verify_payload(&mut self, message: &Message) -> bool {
+        self.verifier.verify_payload(message)
     }
 
     pub fn push_header_arrival(&mut self, arrival: HeaderArrival) {
@@ -107,21 +148,34 @@ impl Payloads {
         arrivals.into_iter().zip(results)
     }
 
-    /// Returns each arrival, in order, and whether its signatures and payload are valid.
+    /// Returns each arrival, in order, and whether its signatures and payload are valid. The offers join the batch.
     pub fn verify_batch(&mut self, now: Duration) -> impl Iterator<Item = (Arrival, bool)> + use<> {
         let arrivals = std::mem::replace(&mut self.arrivals, Vec::with_capacity(64));
-        let get_message = |index: usize| &arrivals[index].routed.message;
+        let get_message = |index: usize| &arrivals[index].message;
         let mut indexes: Vec<_> = (0..arrivals.len()).collect();
         indexes.sort_unstable_by_key(|&index| get_message(index).header().id());
         let mut copies: Vec<_> =
             indexes.chunk_by(|&first, &second| get_message(first).bytes() == get_message(second).bytes()).collect();
-        copies.retain(|copies| self.verifier.verify_payload(get_message(copies[0])));
+        copies.retain(|copies| {
+            arrivals[copies[0]].class == Class::Shard || self.verifier.verify_payload(get_message(copies[0]))
+        });
         let distinct = || copies.iter().map(|copies| (&arrivals[copies[0]], get_message(copies[0]).header()));
         let carriers = distinct().filter(|(_, header)| header.is_carrier());
         let originals = Vec::from_iter(carriers.map(|(arrival, header)| (arrival.origin_key, header.to_original())));
         let items = distinct().map(|(arrival, header)| (arrival.signing_key, header));
-        let items = Vec::from_iter(items.chain(originals.iter().map(|(key, header)| (*key, header))));
-        let mut validities = self.verifier.verify_signatures(&items);
+        let items = items.chain(originals.iter().map(|(key, header)| (*key, header)));
+        let items = items.map(|(key, header)| SignedId::from_header(key, header));
+        let items = Vec::from_iter(items.chain(self.offers.iter().map(|arrival| arrival.signed_id)));
+        let mut validities = self.verifier.verify_signed_ids(&items);
+        let offer_validities = validities.split_off(items.len() - self.offers.len());
+        for (OfferArrival { peer, offer, .. }, is_valid) in self.offers.drain(..).zip(offer_validities) {
+            if is_valid {
+                self.verified_offers.push(offer);
+            } else {
+                self.banned_until[peer] = now + FORGERY_BAN;
+                self.invalid_offer_count += 1;
+            }
+        }
         let mut origin_validities = validities.split_off(copies.len()).into_iter();
         let mut results = vec![false; arrivals.len()];
         for (copies, is_valid) in copies.iter().zip(validities) {
@@ -130,7 +184,7 @@ impl Payloads {
             copies.iter().for_each(|&index| results[index] = is_valid && is_origin_valid);
         }
         for (arrival, _) in arrivals.iter().zip(&results).filter(|(_, is_valid)| !**is_valid) {
-            self.banned_until[arrival.peer] = now + FORGERY_BAN;
+            arrival.culprit.into_iter().for_each(|culprit| self.ban_peer(now, culprit));
         }
         arrivals.into_iter().zip(results)
     }

@@ -50,6 +50,20 @@ pub fn create_chain(first: Slot, mut prev: Option<MessageRef>, length: u32, vari
     (0..length).map(sign).collect()
 }
 
+/// Signs one message per payload size, from the first slot of a chain of `sender` on.
+pub fn create_messages(sender: u16, payload_sizes: &[usize]) -> Vec<Message> {
+    let (key, mut prev) = (create_key(sender), None);
+    let sign = |(index, &size): (u32, &usize)| {
+        let content =
+            Content { payload: (0..size).map(|offset| (offset * offset / 7) as u8).collect(), ..Content::default() };
+        let message =
+            Draft { slot: create_slot(sender, 1, index), prev, content, ..Draft::default() }.sign(&key).unwrap();
+        prev = Some(message.header().reference());
+        message
+    };
+    (0..).zip(payload_sizes).map(sign).collect()
+}
+
 /// A log that holds headers, and retains no slot.
 #[derive(Default)]
 pub struct HeaderLog {

@@ -223,13 +223,13 @@ pub enum Class {
     Vote,
     /// Any other `wire::Packet`.
     Control,
-    /// An encoded message from its sender, which the receiver forwards to the other roots of its route.
+    /// A `wire::Offer`, from its sender to a root or from a root to its stripe.
     Inject,
-    /// An encoded message that travels down a relay tree.
+    /// An encoded message that the receiver has not requested.
     Push,
     /// An encoded message that the receiver requested.
     Pull,
-    /// Erasure-coded parts of messages. They are scheduled after [`Self::Inject`], and get no parity.
+    /// Shards between partners. They are scheduled after [`Self::Inject`], and get no parity.
     Shard,
 }
 

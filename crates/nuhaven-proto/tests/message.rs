@@ -22,7 +22,6 @@ fn create_draft() -> Draft {
             payload: "road closed".into(),
             attributes: Attributes::new([(1, &b"road/9"[..]), (200, b"")]).unwrap(),
         },
-        route_hint: 5,
         request_digest: [8; 16],
         prior: Prior::Prev,
     }
@@ -62,7 +61,7 @@ fn format_is_stable_and_round_trips() {
     assert_eq!((header.timestamp_micros(), message.to_content()), (draft.timestamp_micros, draft.content));
     assert_eq!(Header::decode(header.bytes().clone()), Ok(header.to_detached()));
     assert_eq!(blake3::hash(&header.bytes()[64..]), header.id().0);
-    assert_eq!((header.prior(), header.route_hint(), header.request_digest()), (draft.prev, 5, [8; 16]));
+    assert_eq!((header.prior(), header.request_digest()), (draft.prev, [8; 16]));
     assert_eq!(Vec::from_iter(header.attributes().iter()), [(1, &b"road/9"[..]), (200, b"")]);
     assert_eq!(&blake3::hash(message.bytes()).to_hex()[..16], "d6d67de97dc46680");
 }

@@ -23,22 +23,24 @@ pub enum Behavior {
     Flood,
     /// All other behaviors
     Mixed,
-    /// Accept children and relay nothing
+    /// Answer probes and relay nothing
     DropAll,
     /// Behave correctly for a third of the workload, then all drop at once
     DropLate,
     /// Relay all but the same tenth of the messages
     DropSome,
-    /// Relay copies of an old message in place of new ones
+    /// Relay copies of old shards in place of new ones
     DropRepeat,
-    /// Return an injected message to its sender alone
+    /// Relay a shard to its sender alone
     DropReturn,
-    /// Make honest parents look faulty, take over their children, then drop
-    DropCapture,
+    /// Relay shards to partners, but pass on no offer and serve no repair
+    DropOffers,
     /// Relay, serve and vote after a growing delay
     DelayAll,
     /// Request payloads and read at 1 KB/s
     DelayRead,
+    /// Relay shards just late enough to cause repairs
+    DelayShards,
     /// Send each of two versions to half of the network
     EquivocateEven,
     /// Send one version to just enough nodes for the echo threshold
@@ -85,6 +87,8 @@ pub enum Behavior {
     WithholdSelect,
     /// Answer fences with proposals that do not exist
     WithholdProposal,
+    /// Offer each unit to too few stripes
+    WithholdShards,
     /// Forge honest senders' messages
     LieSignature,
     /// Publish signatures on which Ed25519 verifiers disagree
@@ -123,6 +127,10 @@ pub enum Behavior {
     LieFence,
     /// Report everything or nothing as delivered to senders that ask
     LieStability,
+    /// Relay altered shards, a new group every second
+    LieShards,
+    /// Sign shards that form no code word, or that hold forged messages
+    LieUnit,
     /// Publish valid messages at the quota
     FloodQuota,
     /// Publish valid messages far over the quota
@@ -133,11 +141,11 @@ pub enum Behavior {
     FloodHub,
     /// Publish like honest senders, as fast as the network delivers
     FloodBorrow,
-    /// Reroute one undeliverable message again and again
-    FloodReroute,
+    /// Offer one undeliverable message again and again
+    FloodResend,
     /// Open an incarnation for every message
     FloodIncarnation,
-    /// Subscribe and attach to every member
+    /// Subscribe to every member
     FloodSubscribe,
     /// Send valid and invalid handshakes
     FloodHandshake,
@@ -157,6 +165,8 @@ pub enum Behavior {
     FloodPrepare,
     /// Make every node fetch and keep messages that get no echo
     FloodAccept,
+    /// Request every repair shard, and send shards of invented units
+    FloodShards,
     /// Attract pulls and serve only truncated messages
     ServeTruncated,
     /// Attract pulls and serve only half-zeroed payloads
@@ -238,7 +248,7 @@ mod tests {
             expected.len(),
             Behavior::value_variants().len() - Behavior::FAMILIES.len() - Behavior::STANDALONE_ATTACKS.len()
         );
-        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.select_attacks(133, 5)), expected);
+        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.select_attacks(7 * 22, 5)), expected);
         assert_eq!(BTreeSet::from_iter((0..67).flat_map(|seed| Behavior::Mixed.select_attacks(2, seed))), expected);
     }
 

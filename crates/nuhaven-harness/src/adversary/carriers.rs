@@ -10,12 +10,12 @@ use nuhaven_proto::types::{Class, MemberId, MessageRef, Seq, Slot, Votes};
 use nuhaven_proto::wire::{FencePacket, FenceRequest};
 use rand::RngExt;
 
-use super::context::{Context, ROUNDS_PER_SECOND, derive_term, encode_rerouted};
+use super::context::{Context, ROUNDS_PER_SECOND, derive_term};
 use super::forge::corrupt_signature;
 use super::lie::derive_false_version;
 use super::node::Attack;
 use super::votes::{ALL_VOTES, Binding, VoteBatch};
-use super::withhold::send_to_subtrees;
+use super::withhold::push_to_share;
 
 /// A higher term stops the echoes for a lower one, so each term gets the time of one delivery.
 const ROUNDS_PER_TERM: u64 = 5;
@@ -108,9 +108,9 @@ fn send_stolen_original(context: &mut Context) {
     let id = blake3::hash(&bytes[SIGNATURE_SIZE..carrier.header().bytes().len()]);
     bytes[..SIGNATURE_SIZE].copy_from_slice(&context.key.sign(id.as_bytes()));
     let bytes = Bytes::from(bytes);
-    for root in context.list_honest_roots(context.topology.get_message_route(carrier.header())) {
+    for peer in context.recipients.clone() {
         context.counters.increment("stolen_originals");
-        context.send_bytes(root, Class::Inject, bytes.clone());
+        context.send_bytes(peer, Class::Push, bytes.clone());
     }
 }
 
@@ -199,7 +199,7 @@ impl Attack for CarriedEquivocation {
             let first = context.extend_chain(&draft);
             draft.timestamp_micros += 1;
             let percent = context.rng.random_range(20..=100);
-            send_to_subtrees(context, &first, percent);
+            push_to_share(context, &first, percent);
             self.votes.add_message(&first);
             self.pairs.push_back([first, context.sign_draft(&draft)]);
             self.pairs.drain(..self.pairs.len().saturating_sub(MAX_PAIR_COUNT));
@@ -255,10 +255,9 @@ impl Attack for RetiredKeys {
             let seq = Seq::new(if is_current { version } else { last_version }, term + 2, 0);
             let carrier = CarrierDraft { seq, prev: None, is_renumbered: true, original: &original };
             for message in [carrier.sign(key).expect("the carrier is well-formed"), original] {
-                let route = context.topology.get_home_route(context.own_id);
-                let (peer, bytes) = (context.choose_relay_peer(), encode_rerouted(key, &message, route, 0));
+                let peer = context.choose_relay_peer();
                 context.counters.increment("retired_key_messages");
-                context.send_bytes(peer, Class::Push, bytes);
+                context.push_message(&[peer], &message);
                 versions.push(message.header().reference());
                 context.retain_message(message);
             }

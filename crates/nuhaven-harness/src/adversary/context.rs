@@ -1,6 +1,6 @@
 //! What every attack knows and can do: the clock, the members, signing and sending.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,9 +9,10 @@ use nuhaven_proto::engine::Engine;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{CarrierDraft, Content, Draft, Header, Message};
 use nuhaven_proto::roster::Roster;
-use nuhaven_proto::topology::{Role, Route, Topology};
+use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Now, Seq, Slot, Transmit};
-use nuhaven_proto::wire::{FencePacket, Packet, ProbeReply, Reroute, RosterSummary, RoutedMessage};
+use nuhaven_proto::unit::{EncodedUnit, Unit};
+use nuhaven_proto::wire::{FencePacket, MIN_DATA_SHARD_COUNT, Packet, ProbeReply, RosterSummary};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,6 +30,7 @@ const DATAGRAM_SIZE: usize = 1400;
 const MAX_RECENT_MESSAGES: usize = 256;
 const MAX_SERVED_MESSAGES: usize = 512;
 const MAX_DELAYED_PACKETS: usize = 65_536;
+/// An injected message is charged as this many copies, which is about the size of its offers.
 const INJECTION_COUNT: usize = 3;
 
 pub struct Context {
@@ -55,8 +57,10 @@ pub struct Context {
     /// The last slot of this node that has yielded a record in its own log.
     pub last_record: Option<Header>,
     pub topology: Topology,
-    /// The honest members that have asked this node to be their parent.
-    pub children: BTreeSet<MemberId>,
+    /// The honest members that take shards from this node.
+    pub recipients: Vec<MemberId>,
+    /// The messages that leave as units at the next poll, by the percentage of the stripes that get them.
+    injections: BTreeMap<usize, Vec<Message>>,
     served_messages: BTreeMap<Slot, Message>,
     /// Oldest first.
     served_slots: VecDeque<Slot>,
@@ -74,6 +78,7 @@ impl Context {
         link: Option<EmulationControl>,
     ) -> Self {
         let (own_id, roster) = (engine.member_id(), engine.rosters().current().roster().clone());
+        let topology = Topology::new(&roster);
         Self {
             now: Now::default(),
             own_id,
@@ -90,8 +95,9 @@ impl Context {
             transmits: Vec::new(),
             tip: None,
             last_record: None,
-            topology: Topology::new(&roster),
-            children: BTreeSet::new(),
+            recipients: list_honest_recipients(&topology, own_id, coalition),
+            topology,
+            injections: BTreeMap::new(),
             served_messages: BTreeMap::new(),
             served_slots: VecDeque::new(),
             delayed_packets: BTreeMap::new(),
@@ -106,6 +112,7 @@ impl Context {
         self.roster_summary = get_roster_summary(engine);
         self.honest_members = list_honest_members(&roster, &self.coalition);
         self.topology = Topology::new(&roster);
+        self.recipients = list_honest_recipients(&self.topology, self.own_id, &self.coalition);
         self.roster = roster;
     }
 
@@ -146,21 +153,8 @@ impl Context {
         self.recent_messages.push_back(message);
     }
 
-    /// Lists the children that do not forward what this node pushes.
-    pub fn list_leaves(&self) -> Vec<MemberId> {
-        let route = self.topology.get_home_route(self.own_id);
-        self.children.iter().copied().filter(|&child| self.topology.get_role(child, route) == Role::Leaf).collect()
-    }
-
-    pub fn list_honest_roots(&self, route: Route) -> Vec<MemberId> {
-        self.topology.get_roots(route).iter().copied().filter(|root| !self.is_colluder(*root)).collect()
-    }
-
-    /// Returns one of the members that accept any sender's message from this node: its children and its fellow roots.
     pub fn choose_relay_peer(&mut self) -> MemberId {
-        let mut peers = self.list_honest_roots(self.topology.get_home_route(self.own_id));
-        peers.extend(&self.children);
-        peers.choose(&mut self.rng).copied().unwrap_or_else(|| self.choose_honest_member())
+        self.recipients.choose(&mut self.rng).copied().unwrap_or_else(|| self.choose_honest_member())
     }
 
     /// Returns the first slot for originals in a term that is above all earlier ones of this node. An echo needs no fence.
@@ -178,18 +172,8 @@ impl Context {
         let slot = last_slot.map_or_else(|| self.open_incarnation(), |slot| slot.with_index(slot.index() + 1));
         let payload = self.generate_bytes(payload_size).into();
         let content = Content { key_hash: KeyHash(self.rng.random()), payload, ..Content::default() };
-        let route =
-            self.topology.get_route(self.rng.random_range(0..self.topology.stripe_count()), self.own_id.index());
-        let (timestamp_micros, route_hint) = (self.now.unix_micros, route as u16);
-        Draft {
-            federation: self.roster.federation,
-            slot,
-            prev: self.tip,
-            timestamp_micros,
-            route_hint,
-            content,
-            ..Draft::default()
-        }
+        let (federation, timestamp_micros) = (self.roster.federation, self.now.unix_micros);
+        Draft { federation, slot, prev: self.tip, timestamp_micros, content, ..Draft::default() }
     }
 
     pub fn generate_bytes(&mut self, size: usize) -> Vec<u8> {
@@ -222,7 +206,7 @@ impl Context {
 
     /// Injects `message` and serves pulls for it.
     pub fn publish_message(&mut self, message: Message) {
-        self.inject_message(&message);
+        self.inject_message(message.clone());
         self.retain_message(message);
     }
 
@@ -239,18 +223,44 @@ impl Context {
         }
     }
 
-    /// Sends `message` to random honest roots of its route.
-    pub fn inject_message(&mut self, message: &Message) {
-        let roots = self.list_honest_roots(self.topology.get_message_route(message.header()));
-        for root in roots.sample(&mut self.rng, INJECTION_COUNT) {
-            self.send_bytes(*root, Class::Inject, message.bytes().clone());
-        }
+    pub fn inject_message(&mut self, message: Message) {
+        self.inject_partially(message, 100);
     }
 
-    /// Pushes `message` as if it were on this node's home route. A leaf then stores it and forwards it to nobody.
-    pub fn push_on_home_route(&mut self, peers: &[MemberId], message: &Message) {
-        let bytes = encode_rerouted(&self.key, message, self.topology.get_home_route(self.own_id), 0);
-        peers.iter().for_each(|&peer| self.send_bytes(peer, Class::Push, bytes.clone()));
+    /// Offers `message` to `percent` of the stripes, in one unit with the adjacent messages of this round.
+    pub fn inject_partially(&mut self, message: Message, percent: usize) {
+        self.spend_budget(INJECTION_COUNT * (message.bytes().len() / DATAGRAM_SIZE + 1));
+        self.injections.entry(percent).or_default().push(message);
+    }
+
+    /// Returns the count that an honest sender chooses while the coalition does not answer.
+    pub fn get_data_shard_count(&self) -> u8 {
+        let honest_share = self.honest_members.len() as f64 / self.topology.members().len() as f64;
+        self.topology.compute_data_shard_count(honest_share).max(MIN_DATA_SHARD_COUNT)
+    }
+
+    pub fn encode_unit(&mut self, messages: &[Message]) -> EncodedUnit {
+        Unit::new(messages, self.rng.random(), self.get_data_shard_count()).encode(self.topology.stripe_count())
+    }
+
+    /// Sends offers to the roots of `percent` of the stripes, without charging them. Returns the number of datagrams.
+    pub fn send_offers(&mut self, unit: &EncodedUnit, percent: usize) -> usize {
+        let (_, offers) = unit.sign_offers(self.roster.federation, &self.key);
+        let mut datagram_count = 0;
+        for offer in offers.iter().cycle().skip(self.own_id.index()).take((offers.len() * percent).div_ceil(100)) {
+            let (bytes, mut roots) =
+                (offer.encode(), Vec::from(self.topology.get_roots(offer.descriptor.nonce, offer.stripe.into())));
+            roots.dedup();
+            datagram_count += roots.len() * bytes.len().div_ceil(DATAGRAM_SIZE);
+            let peers = roots.into_iter().filter(|&root| root != self.own_id);
+            self.transmits.extend(peers.map(|peer| Transmit { peer, class: Class::Inject, bytes: bytes.clone() }));
+        }
+        datagram_count
+    }
+
+    /// Pushes `message` whole. A receiver stores it and forwards it to nobody.
+    pub fn push_message(&mut self, peers: &[MemberId], message: &Message) {
+        peers.iter().for_each(|&peer| self.send_bytes(peer, Class::Push, message.bytes().clone()));
     }
 
     pub fn send_bytes(&mut self, peer: MemberId, class: Class, bytes: Bytes) {
@@ -314,18 +324,19 @@ impl Context {
         self.counters.increment(counter);
     }
 
-    /// Like [`Self::send_unless_helpful`], but relays, so that this node keeps its children.
+    /// Like [`Self::send_unless_helpful`], but relays, so that this node keeps its rank at its partners.
     pub fn send_as_relay(&mut self, transmit: Transmit) {
-        if transmit.class == Class::Push { self.transmits.push(transmit) } else { self.send_unless_helpful(transmit) }
+        match transmit.class {
+            Class::Inject | Class::Shard => self.transmits.push(transmit),
+            _ => self.send_unless_helpful(transmit),
+        }
     }
 
-    /// Tracks subscribers and children, and serves crafted votes and messages.
+    /// Tracks subscribers, and serves crafted votes and messages.
     pub fn handle_request(&mut self, peer: MemberId, request: &Packet) {
         match request {
             _ if self.is_colluder(peer) => {}
             Packet::FrameRequest(request) => self.transmits.extend(self.votes.handle_request(peer, request)),
-            Packet::Attach => _ = self.children.insert(peer),
-            Packet::Detach => _ = self.children.remove(&peer),
             Packet::Pull(targets, _) => {
                 let messages = targets.iter().filter_map(|target| self.served_messages.get(&target.slot));
                 self.serve_messages(peer, messages.cloned().collect());
@@ -352,6 +363,12 @@ impl Context {
     }
 
     pub fn drain_transmits(&mut self, output: &mut Vec<Transmit>) {
+        for (percent, messages) in std::mem::take(&mut self.injections) {
+            for messages in Unit::split_messages(&messages) {
+                let unit = self.encode_unit(messages);
+                self.send_offers(&unit, percent);
+            }
+        }
         output.append(&mut self.transmits);
         while self.get_next_send_time() <= self.now.monotonic {
             output.extend(self.delayed_packets.pop_first().map(|(_, transmit)| transmit));
@@ -379,11 +396,10 @@ pub fn derive_term(unix_micros: u64) -> u32 {
     Seq::MIN_TERM + 2 * (unix_micros / 1_000_000 % (1 << 29)) as u32
 }
 
-/// Only a relay of `route` checks that `key` is the sender's.
-pub fn encode_rerouted(key: &NodeKey, message: &Message, route: Route, nonce: u32) -> Bytes {
-    let reroute =
-        Reroute::sign(key, message.header().slot().seq.roster_version(), message.header().id(), route as u16, nonce);
-    RoutedMessage { message: message.clone(), reroute: Some(Box::new(reroute)) }.encode()
+fn list_honest_recipients(topology: &Topology, own_id: MemberId, coalition: &Coalition) -> Vec<MemberId> {
+    let mut recipients = topology.list_recipients(own_id);
+    recipients.retain(|member| coalition.members.binary_search(member).is_err());
+    recipients
 }
 
 fn get_roster_summary(engine: &Engine) -> RosterSummary {

@@ -13,15 +13,14 @@ use nuhaven_proto::types::{Class, KeyHash, MemberId, Seq, Slot, Transmit, Votes}
 use nuhaven_proto::wire::Packet;
 use rand::RngExt;
 
-use super::context::{Context, ROUNDS_PER_SECOND, derive_term, encode_rerouted, to_round};
+use super::context::{Context, ROUNDS_PER_SECOND, derive_term, to_round};
 use super::node::Attack;
 use super::transport::SecondEndpoint;
 use super::votes::{ALL_VOTES, Binding, VoteBatch, create_answers};
 use super::{Behavior, Coalition};
 
-/// Each colluder pushes to its leaves at once. After this time the sender reaches every node as a root of that node's
-/// home route, which then forwards its version to nodes that are meant to get another.
-const REROUTE_DELAY: Duration = Duration::from_millis(180);
+/// Each colluder pushes to its partners at once. After this time the sender pushes to every node.
+const PUSH_DELAY: Duration = Duration::from_millis(180);
 const MANY_VERSION_COUNT: u8 = 32;
 /// Rounds after which the first version of `equivocate-late` is delivered.
 const LATE_ROUND_COUNT: u64 = 12;
@@ -103,23 +102,15 @@ impl Equivocations {
             let equivocation = Equivocation::new(context, &attempt);
             if attempt.sender == context.own_id {
                 context.counters.increment("equivocation_broadcasts");
-                let mut copies = BTreeMap::new();
                 for &peer in context.honest_members.clone().iter() {
-                    let (version, route) = (equivocation.get_version(peer), context.topology.get_home_route(peer));
-                    let copy = copies.entry((version.header().id(), route));
-                    let bytes = copy.or_insert_with(|| encode_rerouted(&context.key, version, route, 0)).clone();
+                    let bytes = equivocation.get_version(peer).bytes().clone();
                     // This packet has no effect, except that the handshake is complete before the version is sent.
                     context.send_packet(peer, &Packet::Unavailable(Vec::new()));
-                    context.send_after(REROUTE_DELAY, Transmit { peer, class: Class::Push, bytes });
+                    context.send_after(PUSH_DELAY, Transmit { peer, class: Class::Push, bytes });
                 }
             }
-            let leaves = context.list_leaves();
-            for version in &equivocation.versions {
-                let peers: Vec<_> =
-                    leaves.iter().copied().filter(|&leaf| equivocation.get_version(leaf) == version).collect();
-                if !peers.is_empty() {
-                    context.push_on_home_route(&peers, version);
-                }
+            for peer in context.recipients.clone() {
+                context.push_message(&[peer], equivocation.get_version(peer));
             }
             for peer in context.votes.list_subscribers().into_iter().filter(|peer| equivocation.is_voted_to(*peer)) {
                 entries_by_peer.entry(peer).or_default().push(equivocation.get_version(peer).header().reference());

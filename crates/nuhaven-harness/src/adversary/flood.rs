@@ -3,15 +3,14 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use nuhaven_proto::message::{MAX_PAYLOAD_SIZE, Message};
+use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
 use nuhaven_proto::types::{Class, MessageId, MessageRef, Seq, Slot, Transmit};
 use nuhaven_proto::wire::{
     Frame, FrameRequest, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Probe, StreamKind, StreamPosition, TagSize, Target,
 };
 use rand::RngExt;
 
-use super::context::{Context, encode_rerouted};
-use super::lie::derive_false_version;
+use super::context::Context;
 use super::node::Attack;
 use super::relay::DropSome;
 use super::votes::{ALL_VOTES, Binding, MAX_BATCH_SIZE, VoteBatch};
@@ -83,12 +82,12 @@ fn create_frame_request(context: &mut Context, kind: StreamKind) -> Packet {
     Packet::FrameRequest(FrameRequest { since, tag_seed: context.rng.random(), tag_size: TagSize::Long })
 }
 
-/// Asks a member for its votes and its stripe, whether or not it is in this node's sample, and claims to have restarted.
+/// Asks a member for its votes, whether or not it is in this node's sample, and claims to have restarted.
 pub fn send_subscription(context: &mut Context) {
     let (peer, roster) = (context.choose_honest_member(), context.roster_summary);
     let probe = Probe { nonce: 0, roster, stream: context.rng.random() };
     context.counters.increment("subscriptions");
-    for packet in [create_frame_request(context, StreamKind::Votes), Packet::Probe(probe), Packet::Attach] {
+    for packet in [create_frame_request(context, StreamKind::Votes), Packet::Probe(probe)] {
         context.send_packet(peer, &packet);
     }
 }
@@ -144,31 +143,6 @@ pub fn send_unknown_votes(context: &mut Context) {
         let victim = context.choose_victim();
         context.counters.increment("unknown_vote_frames");
         context.send_votes(victim, &batch);
-    }
-}
-
-/// Sends one stored message that is never delivered with ever new nonces. A large one takes the bandwidth of every
-/// stripe, and a small one the victims' time for signatures, depending on the member's id.
-#[derive(Default)]
-pub struct RerouteFlood {
-    message: Option<Message>,
-}
-
-impl Attack for RerouteFlood {
-    fn run_round(&mut self, context: &mut Context) {
-        let is_large = context.own_id.index().is_multiple_of(2);
-        let message = self.message.get_or_insert_with(|| {
-            let mut draft = context.create_draft(if is_large { MAX_PAYLOAD_SIZE } else { 0 });
-            draft.content.links.push(derive_false_version(draft.slot));
-            context.extend_chain(&draft)
-        });
-        while context.has_budget() {
-            let root = if is_large { context.choose_honest_member() } else { context.choose_victim() };
-            let bytes =
-                encode_rerouted(&context.key, message, context.topology.get_home_route(root), context.rng.random());
-            context.counters.increment("flood_reroutes");
-            context.send_bytes(root, Class::Inject, bytes);
-        }
     }
 }
 

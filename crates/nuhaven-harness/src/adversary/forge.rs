@@ -1,7 +1,5 @@
 //! Forged and false signed data: signatures, headers and evidence.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::scalar::clamp_integer;
@@ -12,7 +10,7 @@ use nuhaven_proto::wire::Packet;
 use rand::RngExt;
 use sha2::{Digest, Sha512};
 
-use super::context::{Context, encode_rerouted};
+use super::context::Context;
 use super::node::Attack;
 use super::votes::{ALL_VOTES, Binding, VoteBatch};
 use crate::scenario::derive_seed;
@@ -55,13 +53,13 @@ impl Attack for ForgedSignatures {
             for bytes in [corrupt_signature(message.bytes()), altered_payload.into()] {
                 let (peer, Ok(copy)) = (context.choose_relay_peer(), Message::decode(bytes)) else { continue };
                 context.counters.increment("corrupted_copies");
-                context.push_on_home_route(&[peer], &copy);
+                context.push_message(&[peer], &copy);
             }
         }
     }
 
     fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
-        if matches!(transmit.class, Class::Push | Class::Pull) && context.has_budget() {
+        if matches!(transmit.class, Class::Inject | Class::Push | Class::Pull) && context.has_budget() {
             context.counters.increment("corrupted_copies");
             context.send_bytes(transmit.peer, transmit.class, corrupt_signature(&transmit.bytes));
         } else {
@@ -87,9 +85,8 @@ impl Attack for ForgedSignatures {
             let slot = slot.with_index(slot.index() + context.rng.random_range(1..20));
             let message = forge_message(context, slot);
             context.counters.increment("forged_messages");
-            context.inject_message(&message);
             let peers: [_; RECIPIENT_COUNT] = std::array::from_fn(|_| context.choose_relay_peer());
-            context.push_on_home_route(&peers, &message);
+            context.push_message(&peers, &message);
         }
     }
 }
@@ -107,16 +104,11 @@ impl Attack for MalleableSignatures {
         let copies = create_edge_signatures(key_seed, message.header().id())
             .map(|signature| Bytes::from([&signature[..], &message.bytes()[SIGNATURE_SIZE..]].concat()))
             .map(|bytes| Message::decode(bytes).expect("decoding ignores the signature"));
-        let mut encodings = BTreeMap::new();
         context.counters.increment("malleable_messages");
         for &member in context.honest_members.clone().iter() {
             // A member that gets the invalid copy bans this node, so each member always gets the same kind.
             let kind = (member.index() + context.own_id.index()) % copies.len();
-            let route = context.topology.get_home_route(member);
-            let bytes = encodings
-                .entry((kind, route))
-                .or_insert_with(|| encode_rerouted(&context.key, &copies[kind], route, 0));
-            context.send_bytes(member, Class::Push, bytes.clone());
+            context.push_message(&[member], &copies[kind]);
         }
     }
 }
@@ -213,7 +205,7 @@ impl Attack for IndexCollision {
         let colliding_message = context.sign_draft(&draft);
         self.colliding_tip = Some(colliding_message.header().reference());
         context.counters.increment("index_collisions");
-        context.inject_message(&colliding_message);
+        context.inject_message(colliding_message);
         if let Some(message) = self.next_message.replace(message) {
             context.publish_message(message);
         }

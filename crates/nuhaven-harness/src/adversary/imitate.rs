@@ -3,7 +3,7 @@
 use nuhaven_proto::engine::Engine;
 use nuhaven_proto::message::{Content, Header, MAX_PAYLOAD_SIZE};
 use nuhaven_proto::types::{Class, KeyHash, MemberId, Transmit};
-use nuhaven_proto::wire::FencePacket;
+use nuhaven_proto::wire::{FencePacket, Offer};
 use rand::RngExt;
 
 use super::context::{Context, decode_fence_packet};
@@ -66,6 +66,10 @@ impl Attack for PublisherFlood {
         let is_needed = match transmit.class {
             Class::Vote => false,
             Class::Control => matches!(decode_fence_packet(&transmit.bytes), Some(FencePacket::Request(_))),
+            Class::Inject => {
+                Offer::decode(&transmit.bytes).is_some_and(|offer| offer.descriptor.first.sender == context.own_id)
+            }
+            Class::Shard => false,
             _ => Header::decode(transmit.bytes.clone()).is_ok_and(is_own),
         };
         if is_needed {

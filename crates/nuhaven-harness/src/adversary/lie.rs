@@ -88,6 +88,7 @@ fn create_probe_reply(context: &mut Context, peer: MemberId, probe: &Probe) -> P
         position: context.votes.get_position(peer).map(|position| StreamPosition { number: u64::MAX, ..position }),
         is_voting: true,
         is_cut_off: false,
+        is_leaf: peer.index() % 4 == 1,
         evidence_digest: context.rng.random(),
     }
 }
@@ -172,7 +173,7 @@ impl Attack for Replay {
 }
 
 fn mutate_packet(context: &mut Context, mut class: Class, mut bytes: Vec<u8>) -> (Class, Vec<u8>) {
-    const CLASSES: [Class; 5] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull];
+    const CLASSES: [Class; 6] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull, Class::Shard];
     // Lengths, numbers and tags are concentrated at the start of a packet.
     let prefix_size = if context.rng.random() { bytes.len().min(32) } else { bytes.len() };
     let offset = context.rng.random_range(0..prefix_size);

@@ -15,6 +15,7 @@ mod imitate;
 mod lie;
 mod node;
 mod relay;
+mod shards;
 mod streams;
 mod tips;
 mod transport;

@@ -1,18 +1,20 @@
 //! The wrapper that places an [`Attack`] between an engine and the network.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use nuhaven_proto::engine::{Engine, Event, Output, Protocol};
 use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{Class, MemberId, Now, SendQueues, Transmit};
-use nuhaven_proto::wire::{Packet, RoutedMessage};
+use nuhaven_proto::wire::Packet;
 
 use super::context::{Context, ROUND_INTERVAL};
 use super::equivocate::Equivocations;
 use super::withhold::Damage::{Truncated, Zeroed};
 use super::{
-    Behavior, carriers, equivocate, fences, flood, forge, imitate, lie, relay, streams, tips, transport, withhold,
+    Behavior, carriers, equivocate, fences, flood, forge, imitate, lie, relay, shards, streams, tips, transport,
+    withhold,
 };
 
 /// One attack. By default a node follows the network and answers probes, but casts no vote and relays nothing.
@@ -94,8 +96,13 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::FloodSnapshot => Box::new(flood::Flood(flood::send_snapshot_request)),
         Behavior::FloodVotes => Box::new(flood::Flood(flood::send_unknown_votes)),
         Behavior::FloodHandshake => Box::new(transport::HandshakeFlood),
-        Behavior::DropReturn => Box::new(relay::ReturnToSender),
-        Behavior::DropCapture => Box::new(relay::ChildCapture),
+        Behavior::DropReturn => Box::new(shards::ReturnToSender::default()),
+        Behavior::DropOffers => Box::new(shards::DropOffers),
+        Behavior::DelayShards => Box::new(shards::DelayShards),
+        Behavior::LieShards => Box::new(shards::CorruptShards),
+        Behavior::LieUnit => Box::new(shards::FalseUnits),
+        Behavior::WithholdShards => Box::new(shards::TooFewShards),
+        Behavior::FloodShards => Box::new(shards::ShardFlood::default()),
         Behavior::WithholdChains => Box::new(tips::ChainPerVoter::default()),
         Behavior::WithholdCommit => Box::new(tips::WithheldCommits::default()),
         Behavior::WithholdBurst => Box::new(tips::WithheldBursts::default()),
@@ -107,7 +114,7 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::FloodImitate => Box::new(imitate::PublisherFlood::new(imitate::Pace::BudgetShare)),
         Behavior::FloodHub => Box::new(imitate::PublisherFlood::new(imitate::Pace::Quota)),
         Behavior::FloodBorrow => Box::new(imitate::PublisherFlood::new(imitate::Pace::Unlimited)),
-        Behavior::FloodReroute => Box::new(flood::RerouteFlood::default()),
+        Behavior::FloodResend => Box::new(shards::ResendFlood::default()),
         Behavior::FloodMerged => Box::new(streams::MergedFrameFlood),
         Behavior::FloodAllowance => Box::new(flood::AllowanceFlood),
         Behavior::EquivocateCarrier => Box::new(carriers::CarriedEquivocation::default()),
@@ -129,6 +136,7 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
 pub(super) struct ByzantineNode {
     engine: Engine,
     engine_output: Output,
+    decoded_messages: mpsc::Receiver<Message>,
     context: Context,
     attack: Box<dyn Attack>,
     equivocations: Equivocations,
@@ -137,7 +145,9 @@ pub(super) struct ByzantineNode {
 }
 
 impl ByzantineNode {
-    pub fn new(engine: Engine, mut context: Context) -> Self {
+    pub fn new(mut engine: Engine, mut context: Context) -> Self {
+        let (observer, decoded_messages) = mpsc::channel();
+        engine.observe_decoded_messages(observer);
         let coalition = &context.coalition;
         let get_quota = |member: &MemberId| {
             context.roster.members.get(member.index()).map_or(0, |member| member.quota.bytes_per_second)
@@ -150,11 +160,23 @@ impl ByzantineNode {
         Self {
             engine,
             engine_output: Output::default(),
+            decoded_messages,
             attack: create_attack(attacks[rank]),
             equivocations: Equivocations::new(coalition, &attacks, rank),
             context,
             next_round: 0,
             next_round_time: Duration::ZERO,
+        }
+    }
+
+    /// `peer` has sent `message`, or is its sender.
+    fn show_message(&mut self, peer: MemberId, message: Message) {
+        let Self { context, attack, .. } = self;
+        if context.is_colluder(message.header().slot().sender) {
+            attack.handle_colluder_message(context, &message);
+        } else if !context.is_colluder(peer) {
+            attack.handle_message(context, &message);
+            context.record_message(message);
         }
     }
 
@@ -182,7 +204,7 @@ impl Protocol for ByzantineNode {
             return context.counters.increment("ignored_packets");
         }
         match class {
-            Class::Vote | Class::Shard => {}
+            Class::Vote | Class::Inject | Class::Shard => {}
             Class::Control => {
                 let Some(packet) = Packet::decode(&bytes) else { return };
                 context.handle_request(peer, &packet);
@@ -192,14 +214,9 @@ impl Protocol for ByzantineNode {
                     return;
                 }
             }
-            Class::Inject | Class::Push | Class::Pull => {
-                let Some(RoutedMessage { message, .. }) = RoutedMessage::decode(bytes.clone()) else { return };
-                if context.is_colluder(message.header().slot().sender) {
-                    attack.handle_colluder_message(context, &message);
-                } else if !context.is_colluder(peer) {
-                    attack.handle_message(context, &message);
-                    context.record_message(message);
-                }
+            Class::Push | Class::Pull => {
+                let Ok(message) = Message::decode(bytes.clone()) else { return };
+                self.show_message(peer, message);
             }
         }
         self.engine.handle_packet(now, peer, class, bytes);
@@ -211,6 +228,9 @@ impl Protocol for ByzantineNode {
             return;
         }
         self.engine.poll_output(now, queues, &mut self.engine_output);
+        while let Ok(message) = self.decoded_messages.try_recv() {
+            self.show_message(message.header().slot().sender, message);
+        }
         for event in self.engine_output.events.drain(..) {
             match &event {
                 Event::RosterChanged(_) => self.context.update_roster(&self.engine),

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use nuhaven_proto::message::Message;
-use nuhaven_proto::types::{Class, MemberId, MessageRef, Votes};
+use nuhaven_proto::types::{MemberId, MessageRef, Votes};
 use nuhaven_proto::wire::{ChainVotes, Frame};
 
-use super::context::{Context, ROUNDS_PER_SECOND, encode_rerouted};
+use super::context::{Context, ROUNDS_PER_SECOND};
 use super::node::Attack;
 use super::votes::{Binding, VoteBatch};
-use super::withhold::send_to_subtrees;
+use super::withhold::push_to_share;
 
 /// Within the default quota's burst.
 const SHARED_MESSAGE_COUNT: u32 = 250;
@@ -32,10 +32,9 @@ impl Attack for ChainPerVoter {
             let (voter, mut draft) = (context.honest_members[self.sent_count], context.create_draft(0));
             (draft.slot, draft.prev) = (context.open_incarnation(), None);
             let message = context.extend_chain(&draft);
-            let bytes = encode_rerouted(&context.key, &message, context.topology.get_home_route(voter), 0);
             self.sent_count += 1;
             context.counters.increment("voter_chains");
-            context.send_bytes(voter, Class::Push, bytes);
+            context.push_message(&[voter], &message);
         }
     }
 }
@@ -60,7 +59,7 @@ impl WithheldCommits {
         messages.drain(PREFIX_SIZE..).for_each(|message| context.publish_message(message));
         self.unsent_prefix = messages.into_iter().rev().collect();
         let tip = context.sign_successor(0);
-        send_to_subtrees(context, &tip, TIP_HOLDER_PERCENT);
+        push_to_share(context, &tip, TIP_HOLDER_PERCENT);
     }
 }
 
@@ -106,15 +105,17 @@ impl Attack for WithheldBursts {
     fn run_round(&mut self, context: &mut Context) {
         const BURST_SECONDS: u64 = 3;
         const BURST_SIZE: usize = 200;
+        /// An uplink carries a burst to this many nodes. Beyond that, most nodes must repair it from too few shards.
+        const MAX_PUSH_COUNT: usize = 40;
         let burst_size =
             if context.get_round() % (BURST_SECONDS * ROUNDS_PER_SECOND) == ROUNDS_PER_SECOND { BURST_SIZE } else { 0 };
         for _ in 0..burst_size {
-            // One route per sender leaves out the same nodes for its whole chain.
-            let (mut draft, route) =
-                (context.create_draft(4096), context.own_id.index() % context.topology.route_count());
-            draft.route_hint = route as u16;
-            let message = context.extend_chain(&draft);
-            send_to_subtrees(context, &message, 75);
+            let message = context.sign_successor(4096);
+            if context.honest_members.len() <= MAX_PUSH_COUNT {
+                push_to_share(context, &message, 75);
+            } else {
+                context.inject_partially(message.clone(), 85);
+            }
             self.handle_colluder_message(context, &message);
         }
         context.broadcast_votes(&VoteBatch::new(

@@ -6,7 +6,6 @@ use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Transmit, Votes};
 use nuhaven_proto::wire::Packet;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 
 use super::context::{Context, ROUNDS_PER_SECOND};
 use super::node::Attack;
@@ -167,7 +166,7 @@ impl Attack for SelectiveService {
             for partner in context.partners.clone().into_iter().filter(|&partner| partner != own_id) {
                 context.send_bytes(partner, Class::Pull, message.bytes().clone());
             }
-            send_to_subtrees(context, &message, 30);
+            push_to_share(context, &message, 30);
             self.handle_colluder_message(context, &message);
         }
         context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.pending_echoes), Votes::ECHO, Binding::Tag));
@@ -215,7 +214,7 @@ impl Attack for WithheldParent {
             let (message, victim) = (context.extend_chain(&draft), context.choose_relay_peer());
             descendants.push(message.header().reference());
             context.counters.increment("orphan_messages");
-            context.push_on_home_route(&[victim], &message);
+            context.push_message(&[victim], &message);
             context.publish_message(message);
         }
         if !descendants.is_empty() {
@@ -224,14 +223,14 @@ impl Attack for WithheldParent {
     }
 }
 
-/// Gives valid messages to some roots only. The echoes of their subtrees then name a tip that other nodes lack.
+/// Gives valid messages to some nodes only. Their echoes then name a tip that other nodes lack.
 pub struct PartialSend;
 
 impl Attack for PartialSend {
     fn run_round(&mut self, context: &mut Context) {
         if context.has_budget() {
             let message = context.sign_successor(64);
-            send_to_subtrees(context, &message, [30, 50, 70][message.header().slot().index() as usize % 3]);
+            push_to_share(context, &message, [30, 50, 70][message.header().slot().index() as usize % 3]);
         }
     }
 }
@@ -245,10 +244,9 @@ impl Attack for SingleRecipient {
     }
 
     fn run_round(&mut self, context: &mut Context) {
-        let (message, leaf) = (context.sign_successor(1024), context.list_leaves().choose(&mut context.rng).copied());
-        let peer = leaf.unwrap_or_else(|| context.choose_relay_peer());
+        let (message, peer) = (context.sign_successor(1024), context.choose_relay_peer());
         context.counters.increment("single_recipient_messages");
-        context.push_on_home_route(&[peer], &message);
+        context.push_message(&[peer], &message);
         context.broadcast_votes(&VoteBatch::new(vec![message.header().reference()], Votes::ALL, Binding::Tag));
         context.retain_message(message);
     }
@@ -275,17 +273,16 @@ impl Attack for OfflineOnceCited {
     fn run_round(&mut self, context: &mut Context) {
         if context.has_budget() {
             let message = context.sign_successor(1024);
-            send_to_subtrees(context, &message, 90);
+            push_to_share(context, &message, 90);
             context.broadcast_votes(&VoteBatch::new(vec![message.header().reference()], ALL_VOTES, Binding::Tag));
         }
     }
 }
 
-/// Pushes `message` to `percent` of the honest roots of its route. A root forwards a push to no other root.
-pub fn send_to_subtrees(context: &mut Context, message: &Message, percent: usize) {
-    let roots = context.list_honest_roots(context.topology.get_message_route(message.header()));
+/// Pushes `message` to `percent` of the honest members. Each colluder always leaves out the same ones.
+pub fn push_to_share(context: &mut Context, message: &Message, percent: usize) {
+    let members = context.honest_members.iter().copied().cycle().skip(context.own_id.index());
+    let peers = Vec::from_iter(members.take((context.honest_members.len() * percent / 100).max(1)));
     context.counters.increment("partially_sent_messages");
-    for &root in roots.iter().take((roots.len() * percent / 100).max(1)) {
-        context.send_bytes(root, Class::Push, message.bytes().clone());
-    }
+    context.push_message(&peers, message);
 }

@@ -1,12 +1,16 @@
 //! Chooses the Byzantine members.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use nuhaven_proto::roster::Quota;
 use nuhaven_proto::topology::Topology;
+use nuhaven_proto::types::MemberId;
 
 use super::{Placement, Scenario, ScenarioArguments, assign_roles, quotas, reservations, shuffle_nodes};
+
+const PLACEMENT_PASS_COUNT: usize = 10;
 
 /// Rounds down, so that a fraction of 0.2 never exceeds the fault model.
 pub(super) fn count_byzantine(arguments: &ScenarioArguments) -> usize {
@@ -20,16 +24,29 @@ pub(super) fn rank_candidates(arguments: &ScenarioArguments) -> Result<Vec<usize
         // The topology depends on the federation and the member ids, not on quotas or addresses.
         let scenario = Scenario::from_parts(arguments, assign_roles(arguments, Vec::new()), Vec::new(), Vec::new());
         let topology = Topology::new(scenario.create_roster(|node| format!("127.0.0.1:{}", node + 1))?.roster());
-        // Half of the coalition takes whole stripes. The rest takes 60% of further stripes, route by route, which
-        // leaves those stripes working for some leaves only.
-        let mut ranks = vec![usize::MAX; nodes.len()];
-        let mut taken_count = 0;
-        for relays in (0..topology.stripe_count()).map(|stripe| topology.get_relays(stripe)) {
-            let count = if 2 * taken_count < count_byzantine(arguments) { relays.len() } else { relays.len() * 3 / 5 };
-            relays[..count].iter().zip(taken_count..).for_each(|(member, rank)| ranks[member.index()] = rank);
-            taken_count += count;
+        // A node with too few honest sources must repair every unit, and an echo quorum needs all but an eighth of the
+        // honest nodes. Each pass takes the nodes with the most hostile sources as victims, and then their common sources.
+        let list_sources = |node: usize| {
+            let sources =
+                (0..topology.stripe_count()).filter_map(|stripe| topology.get_source(MemberId(node as u16), stripe));
+            Vec::from_iter(sources.map(MemberId::index).filter(|&source| source != node))
+        };
+        let (sources, byzantine_count) =
+            (Vec::from_iter((0..nodes.len()).map(list_sources)), count_byzantine(arguments));
+        for _ in 0..PLACEMENT_PASS_COUNT {
+            let (coalition, honest) = nodes.split_at(byzantine_count);
+            let (coalition, mut victims) = (BTreeSet::from_iter(coalition), honest.to_vec());
+            victims.sort_by_cached_key(|&node| {
+                Reverse(sources[node].iter().filter(|source| coalition.contains(source)).count())
+            });
+            victims.truncate(honest.len() / 5);
+            let mut victim_counts = vec![Some(0); nodes.len()];
+            victims.iter().for_each(|&victim| victim_counts[victim] = None);
+            for &source in victims.iter().flat_map(|&victim| &sources[victim]) {
+                victim_counts[source] = victim_counts[source].map(|count| count + 1);
+            }
+            nodes.sort_by_key(|&node| Reverse(victim_counts[node]));
         }
-        nodes.sort_by_key(|&node| ranks[node]);
     }
     Ok(nodes)
 }

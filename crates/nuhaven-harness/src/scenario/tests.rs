@@ -91,14 +91,17 @@ fn byzantine_members_of_a_trace_hold_their_share_of_each_class() {
 }
 
 #[test]
-fn relay_placement_takes_whole_stripes_then_majorities() {
+fn relay_placement_leaves_an_eighth_of_the_honest_nodes_without_enough_honest_sources() {
     let scenario = create_scenario("--nodes 1500 --duration 0 --byzantine 0.2 --placement relays --quotas default");
     let topology = nuhaven_proto::topology::Topology::new(create_roster(&scenario).roster());
-    let byzantine_percents = [0, 1, 2, 5].map(|stripe| {
-        let relays = topology.get_relays(stripe);
-        (100 * relays.iter().filter(|relay| !scenario.is_honest(relay.index())).count()).div_ceil(relays.len())
-    });
-    assert_eq!(byzantine_percents, [100, 100, 60, 0]);
+    let lacks_sources = |&node: &usize| {
+        let member = nuhaven_proto::types::MemberId(node as u16);
+        let sources = (0..topology.stripe_count()).map(|stripe| topology.get_source(member, stripe).unwrap());
+        sources.filter(|source| scenario.is_honest(source.index())).count()
+            <= topology.compute_data_shard_count(1.0).into()
+    };
+    let victim_count = scenario.honest_nodes().filter(lacks_sources).count();
+    assert!(victim_count > 1200 / 8, "victim_count {victim_count}");
 }
 
 #[test]

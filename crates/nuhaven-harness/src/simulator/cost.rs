@@ -29,6 +29,9 @@ pub enum Work {
     ControlPackets,
     ControlBytes,
     ReceivedMessages,
+    ReceivedOffers,
+    ShardBytes,
+    DecodedUnits,
     Signatures,
     HashedBytes,
     LogRecords,
@@ -57,6 +60,9 @@ impl Work {
             Self::ControlPackets => 2000.0,
             Self::ControlBytes => 13.0,
             Self::ReceivedMessages => 4900.0,
+            Self::ReceivedOffers => 1000.0,
+            Self::ShardBytes => 0.3,
+            Self::DecodedUnits => 8000.0,
             Self::Signatures => 5500.0,
             Self::HashedBytes => 0.54,
             Self::LogRecords => 840.0,
@@ -94,7 +100,9 @@ impl WorkMeter {
                 self.record_work(Work::ReceivedFrameBytes, size as u64);
             }
             Class::Control => self.record_control_packet(size),
-            _ => self.record_work(Work::ReceivedMessages, 1),
+            Class::Inject => self.record_work(Work::ReceivedOffers, 1),
+            Class::Shard => self.record_work(Work::ShardBytes, size as u64),
+            Class::Push | Class::Pull => self.record_work(Work::ReceivedMessages, 1),
         }
     }
 
@@ -115,6 +123,7 @@ impl WorkMeter {
             (Work::WireBytes, transport.sent.wire_bytes + transport.received.wire_bytes),
             (Work::Handshakes, transport.handshakes),
             (Work::PullRequests, engine.pull_requests),
+            (Work::DecodedUnits, engine.decoded_units),
             (Work::Publications, engine.published_messages),
             (Work::Deliveries, engine.delivered_messages),
         ];

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuhaven_proto::message::{Header, Message};
+use nuhaven_proto::message::Message;
 use nuhaven_proto::storage::{
     EntryKey, FinishedLookup, Found, Lookup, LookupOwner, NotInMemory, Record, Recovered, Storage,
 };
@@ -171,6 +171,12 @@ impl Storage for ObservedStorage {
         self.meter.record_work(Work::LogBytes, size as u64);
         match record {
             Record::Roster(bytes) => self.writer.append(Record::Roster(&self.string_pool.intern_string(bytes))),
+            // Each node decodes its own copy, which the log's cache would keep.
+            Record::Message(message) => {
+                let pooled =
+                    Message::decode(self.string_pool.intern_string(message.bytes())).expect("the bytes are equal");
+                self.writer.append(Record::Message(&pooled));
+            }
             _ => self.writer.append(record),
         }
     }
@@ -260,10 +266,5 @@ impl Storage for ObservedStorage {
 
     fn take_damaged(&mut self) -> Vec<MessageRef> {
         self.writer.take_damaged()
-    }
-
-    /// The in-memory file refers to the payload anyway, so all nodes share the header's bytes.
-    fn detach_header(&self, message: &Message) -> Header {
-        message.header().clone()
     }
 }

@@ -15,7 +15,7 @@ use rand::RngExt;
 use super::client::Call;
 use super::cost::{CounterReadings, Work};
 use super::environment::Environment;
-use super::network::Packet;
+use super::network::{Packet, decode_own_headers};
 use super::node::Node;
 use super::time::{MILLISECOND, Nanos, SECOND, to_nanos};
 use crate::checker::Promise;
@@ -134,7 +134,11 @@ impl Node {
         }
         let mut handle_packet = |sender: MemberId, class: Class, bytes: Bytes| {
             self.meter.record_received_packet(class, bytes.len());
-            let bytes = if class > Class::Control { environment.packet_pool.intern_packet(bytes) } else { bytes };
+            let bytes = if matches!(class, Class::Push | Class::Pull) {
+                environment.packet_pool.intern_packet(bytes)
+            } else {
+                bytes
+            };
             if let Some(monitor) = self.monitor.as_ref().filter(|_| environment.scenario.is_honest(sender.index())) {
                 monitor.lock().handle_packet(&Packet { sender, receiver: self.member, class, bytes: bytes.clone() });
             }
@@ -161,14 +165,16 @@ impl Node {
                 process.endpoint.set_roster(roster);
             }
         }
+        let own_headers = decode_own_headers(self.member, &state.output.transmits);
         if let Some(mut monitor) = self.monitor.as_ref().map(|monitor| monitor.lock()) {
+            own_headers.iter().for_each(|header| monitor.check_sending(header));
             state.output.transmits.iter().for_each(|transmit| monitor.check_transmit(transmit));
         }
         if let Some(client) = &mut self.client {
             let (engine, exchanges, violations) =
                 (protocol.engine(), &mut client.history.exchanges, &mut self.violations);
             client.publisher.read_responses(&mut Call { environment, time, now, engine, exchanges, violations });
-            state.output.transmits.iter().for_each(|transmit| client.observe_transmit(at, transmit));
+            own_headers.iter().for_each(|header| client.observe_sending(at, header));
         }
         if self.first_ready_at.is_none() && protocol.engine().state() == NodeState::Ready {
             self.first_ready_at = Some(time);

@@ -11,7 +11,7 @@ use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmi
 use nuhaven_proto::wire::{self, Frame, PendingSenders, StreamPosition, TagKey, TagSize};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::network::{Packet, decode_own_header};
+use super::network::Packet;
 use super::time::Nanos;
 use crate::checker::{Promise, Violations};
 
@@ -257,7 +257,7 @@ impl Monitor {
         }
     }
 
-    /// Checks that every vote, delivery report and own message in `transmit` would survive a power loss.
+    /// Checks that every vote and delivery report in `transmit` would survive a power loss.
     pub fn check_transmit(&mut self, transmit: &Transmit) {
         match transmit.class {
             Class::Vote => self.check_frame(transmit.peer, &transmit.bytes, false),
@@ -273,24 +273,22 @@ impl Monitor {
                 Some(_) => {}
                 None => self.add_violation(Promise::Liveness, format_args!("sent a malformed control packet")),
             },
-            Class::Shard => {}
-            Class::Inject | Class::Push | Class::Pull => {
-                let Some(sent) = decode_own_header(self.member, transmit) else { return };
-                // Only the original of a carrier must be durable, because no later process signs in the carrier's term.
-                let header = sent.to_original();
-                let (reference, log) = (header.reference(), &self.durable);
-                let has_signature = |value: &Bytes| memchr::memmem::find(value, &header.signature()).is_some();
-                if self.sent_originals.insert(reference)
-                    && !log.headers.contains_key(&reference)
-                    && !log.headers.contains_key(&sent.reference())
-                    && !log.entry_values.iter().rev().any(has_signature)
-                {
-                    self.add_violation(
-                        Promise::Durability,
-                        format_args!("sent its own {reference:?} before its fsync"),
-                    );
-                }
-            }
+            Class::Inject | Class::Push | Class::Pull | Class::Shard => {}
+        }
+    }
+
+    /// Checks that an own message that the node sends would survive a power loss.
+    pub fn check_sending(&mut self, sent: &Header) {
+        // Only the original of a carrier must be durable, because no later process signs in the carrier's term.
+        let header = sent.to_original();
+        let (reference, log) = (header.reference(), &self.durable);
+        let has_signature = |value: &Bytes| memchr::memmem::find(value, &header.signature()).is_some();
+        if self.sent_originals.insert(reference)
+            && !log.headers.contains_key(&reference)
+            && !log.headers.contains_key(&sent.reference())
+            && !log.entry_values.iter().rev().any(has_signature)
+        {
+            self.add_violation(Promise::Durability, format_args!("sent its own {reference:?} before its fsync"));
         }
     }
 

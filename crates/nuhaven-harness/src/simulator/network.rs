@@ -1,8 +1,13 @@
 //! The paths between nodes: delay, loss and partitions.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use nuhaven_proto::code::Shards;
 use nuhaven_proto::message::Header;
 use nuhaven_proto::types::{Class, MemberId, Transmit};
+use nuhaven_proto::unit::Unit;
+use nuhaven_proto::wire::Offer;
 use parking_lot::Mutex;
 
 use super::socket::DatagramGroup;
@@ -28,13 +33,30 @@ pub struct Packet {
     pub bytes: Bytes,
 }
 
-/// Returns the header in `transmit` if `sender` pushes a message of its own.
-pub fn decode_own_header(sender: MemberId, transmit: &Transmit) -> Option<Header> {
-    const SENDER_RANGE: std::ops::Range<usize> = 81..83;
-    // Decoding hashes the header, which is too slow for every relayed message.
-    let is_own = transmit.bytes.get(SENDER_RANGE) == Some(&sender.0.to_le_bytes());
-    (is_own && matches!(transmit.class, Class::Inject | Class::Push))
-        .then(|| Header::decode(transmit.bytes.clone()).ok())?
+/// Returns the headers of the messages of `sender` that it pushes or offers in the `transmits` of one poll.
+pub fn decode_own_headers(sender: MemberId, transmits: &[Transmit]) -> Vec<Header> {
+    // Decoding is too slow for every relayed packet, so the sender is compared first.
+    let has_sender_at =
+        |transmit: &Transmit, offset| transmit.bytes.get(offset..offset + 2) == Some(&sender.0.to_le_bytes());
+    let (mut headers, mut units) = (Vec::new(), BTreeMap::new());
+    for transmit in transmits {
+        if transmit.class == Class::Push && has_sender_at(transmit, 81) {
+            headers.extend(Header::decode(transmit.bytes.clone()));
+        } else if transmit.class == Class::Inject
+            && has_sender_at(transmit, 64)
+            && let Some(Offer { signature, descriptor, stripe, shard, .. }) = Offer::decode(&transmit.bytes)
+        {
+            let shards = units.entry(signature).or_insert_with(|| Shards::new(shard.len()));
+            if !shards.indexes().contains(&stripe) {
+                shards.push_shard(stripe, &shard);
+                if shards.indexes().len() == usize::from(descriptor.data_shard_count) {
+                    let unit = Unit::decode(shards, descriptor.data_shard_count);
+                    headers.extend(unit.iter().flat_map(|unit| &unit.messages).map(|message| message.header().clone()));
+                }
+            }
+        }
+    }
+    headers
 }
 
 /// Arrival time, sender and the sender's group number: a total order that is independent of thread timing.

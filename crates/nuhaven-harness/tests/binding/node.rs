@@ -7,7 +7,6 @@ use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 use nuhaven_proto::engine::{Engine, Event, Output, Protocol, Settings, Setup};
 use nuhaven_proto::message::{Draft, Message};
 use nuhaven_proto::roster::RosterHistory;
-use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, EmptyQueues, MemberId, Now, Seq, Slot};
 use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_proto::wire::{
@@ -39,7 +38,7 @@ pub struct Node {
     /// The control packets other than probes and frame requests.
     pub sent_packets: Vec<(MemberId, Packet)>,
     delivery_count: usize,
-    pub push_count: usize,
+    pub shard_packet_count: usize,
 }
 
 impl Node {
@@ -82,7 +81,7 @@ impl Node {
             positions,
             sent_packets,
             delivery_count: 0,
-            push_count: 0,
+            shard_packet_count: 0,
         };
         let message = node.sign_message(None, 0);
         node.push_message(&message);
@@ -106,8 +105,7 @@ impl Node {
     pub fn sign_edited(&self, prev: Option<&Message>, edit: impl FnOnce(&mut Draft)) -> Message {
         let (roster, prev) = (self.engine.rosters().current().roster(), prev.map(|prev| prev.header().reference()));
         let slot = Slot { sender: SENDER, seq: Seq::new(1, 1, prev.map_or(0, |prev| prev.slot.end())) };
-        let route_hint = Topology::new(roster).get_home_route(self.engine.member_id()) as u16;
-        let mut draft = Draft { federation: roster.federation, slot, prev, route_hint, ..Draft::default() };
+        let mut draft = Draft { federation: roster.federation, slot, prev, ..Draft::default() };
         edit(&mut draft);
         draft.sign(&self.scenario.derive_key(SENDER.index())).unwrap()
     }
@@ -181,7 +179,8 @@ impl Node {
                 .for_each(|lookup| self.engine.handle_lookup(self.now, lookup));
             self.engine.poll_output(self.now, &EmptyQueues, &mut output);
             self.delivery_count += output.events.iter().filter(|event| matches!(event, Event::Delivered(_))).count();
-            self.push_count += output.transmits.iter().filter(|transmit| transmit.class == Class::Push).count();
+            self.shard_packet_count +=
+                output.transmits.iter().filter(|transmit| transmit.class == Class::Shard).count();
             for transmit in output.transmits.into_iter().filter(|transmit| transmit.class == Class::Control) {
                 match Packet::decode(&transmit.bytes).unwrap() {
                     Packet::FrameRequest(request) => drop(self.requests.insert(transmit.peer, request)),

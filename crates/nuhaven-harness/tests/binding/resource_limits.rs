@@ -1,18 +1,23 @@
 //! The memory, bandwidth and work that one member or client can cause.
 
 use nuhaven_proto::engine::{Protocol, PublishError};
-use nuhaven_proto::message::{Content, Message};
+use nuhaven_proto::message::{Content, Draft, Message};
+use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, KeyHash};
-use nuhaven_proto::wire::{MAX_PULL_TARGETS, Packet, Reroute, RoutedMessage};
+use nuhaven_proto::unit::Unit;
+use nuhaven_proto::wire::{MAX_PULL_TARGETS, Packet};
 
 use crate::node::*;
 
-/// Injects `message` again on its route, with a reroute that the member at `signer_index` has signed.
-fn inject_rerouted_copy(node: &mut Node, message: &Message, signer_index: usize, nonce: u32) {
-    let (key, header) = (node.scenario.derive_key(signer_index), message.header());
-    let reroute = Reroute::sign(&key, 1, header.id(), header.route_hint(), nonce);
-    let routed = RoutedMessage { message: message.clone(), reroute: Some(Box::new(reroute)) };
-    node.engine.handle_packet(node.now, SENDER, Class::Inject, routed.encode());
+/// Sends an offer of `message` that the member at `signer_index` has signed.
+fn send_offer(node: &mut Node, message: &Message, signer_index: usize, nonce: u16) {
+    let roster = node.engine.rosters().current().roster();
+    let topology = Topology::new(roster);
+    let unit = Unit::new(std::slice::from_ref(message), nonce, topology.compute_data_shard_count(1.0));
+    let (_, offers) =
+        unit.encode(topology.stripe_count()).sign_offers(roster.federation, &node.scenario.derive_key(signer_index));
+    let bytes = offers[topology.get_stripe(node.engine.member_id()).unwrap()].encode();
+    node.engine.handle_packet(node.now, SENDER, Class::Inject, bytes);
 }
 
 #[test]
@@ -22,24 +27,42 @@ fn repeated_copies_are_relayed_only_within_the_quota_of_their_sender() {
         (role.quota.bytes_per_second, role.usual_traffic) = (1, 0);
     });
     let message = node.sign_edited(Some(&prev), |draft| draft.content.payload = vec![0; 50_000].into());
-    let is_relayed = |&nonce: &u32| {
-        node.push_count = 0;
-        inject_rerouted_copy(&mut node, &message, SENDER.index(), nonce);
+    let is_relayed = |&nonce: &u16| {
+        node.shard_packet_count = 0;
+        send_offer(&mut node, &message, SENDER.index(), nonce);
         node.run_steps(25);
-        node.push_count > 0
+        node.shard_packet_count > 0
     };
-    // The first copy, and the repetitions that start within the 172,800 bytes of two days.
-    assert_eq!((0..20).filter(is_relayed).count(), 1 + 4);
+    // The copies that start within the 172,800 bytes of two days.
+    assert_eq!((0..20).filter(is_relayed).count(), 4);
 }
 
 #[test]
-fn reroutes_of_a_queued_message_cost_no_signature_check() {
-    let (mut node, message) = Node::start();
+fn offers_of_a_queued_message_cost_no_signature_check() {
     for (has_queued_copy, expected_count) in [(true, 0), (false, 1)] {
+        let (mut node, prev) = Node::start();
+        let message = node.sign_message(Some(&prev), 0);
         if has_queued_copy {
-            inject_rerouted_copy(&mut node, &message, SENDER.index(), 0);
+            // The bursts of the budget and of the sender's credit end within these.
+            for sender in 2..60 {
+                let edit =
+                    |draft: &mut Draft| (draft.slot.sender.0, draft.content.payload) = (sender, vec![0; 65_000].into());
+                let mut draft = Draft::default();
+                node.sign_edited(None, |template| draft = template.clone());
+                edit(&mut draft);
+                let filler = draft.sign(&node.scenario.derive_key(sender.into())).unwrap();
+                node.engine.handle_packet(node.now, draft.slot.sender, Class::Push, filler.bytes().clone());
+            }
+            (0..9).fold(message.clone(), |prev, _| {
+                let next = node.sign_edited(Some(&prev), |draft| draft.content.payload = vec![0; 65_000].into());
+                node.engine.handle_packet(node.now, SENDER, Class::Push, next.bytes().clone());
+                next
+            });
+            send_offer(&mut node, &message, SENDER.index(), 0);
+            node.run_steps(1);
+            assert_eq!(node.shard_packet_count, 0, "precondition: the offer is queued");
         }
-        inject_rerouted_copy(&mut node, &message, SENDER.index() + 1, 1);
+        send_offer(&mut node, &message, SENDER.index() + 1, 1);
         node.run_steps(10);
         assert_eq!(node.engine.get_counters().invalid_signatures, expected_count);
     }

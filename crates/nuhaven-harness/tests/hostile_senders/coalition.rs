@@ -9,11 +9,8 @@ use nuhaven_harness::scenario::{self, Scenario, ScenarioArguments, assign_roles}
 use nuhaven_harness::simulator::Packet;
 use nuhaven_proto::message::{CarrierDraft, Content, Draft, Message};
 use nuhaven_proto::roster::Roster;
-use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Seq, Slot, Votes};
-use nuhaven_proto::wire::{
-    self, Answer, ChainVotes, Frame, MergedFrame, Probe, ProbeReply, Reroute, RoutedMessage, StreamPosition, TagKey,
-};
+use nuhaven_proto::wire::{self, Answer, ChainVotes, Frame, MergedFrame, Probe, ProbeReply, StreamPosition, TagKey};
 
 use crate::network::Network;
 
@@ -251,19 +248,10 @@ impl<N: Network> Coalition<N> {
         }
     }
 
-    /// Every member pushes `message` on the home route of `node`, in each roster version that the node may have.
+    /// Every member pushes `message`.
     fn push_message(&mut self, node: usize, message: &Message) {
-        let (header, receiver) = (message.header(), MemberId(node as u16));
-        let key = self.scenario.derive_key(header.slot().sender.index());
-        let rosters = self.rosters.iter().filter(|roster| roster.get_active(receiver).is_some());
-        for route in BTreeSet::from_iter(rosters.map(|roster| Topology::new(roster).get_home_route(receiver))) {
-            let version = header.slot().seq.roster_version();
-            let reroute = Some(Box::new(Reroute::sign(&key, version, header.id(), route as u16, self.round_count)));
-            let bytes = RoutedMessage { message: message.clone(), reroute }.encode();
-            self.members
-                .clone()
-                .into_iter()
-                .for_each(|member| self.send_bytes(member, node, Class::Push, bytes.clone()));
+        for member in self.members.clone() {
+            self.send_bytes(member, node, Class::Push, message.bytes().clone());
         }
     }
 

@@ -31,3 +31,7 @@ mod stolen_keys;
 mod stranded_replies;
 mod stranded_updates;
 mod undecided_updates;
+
+/// The allocator of the harness, with which a simulation is faster.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

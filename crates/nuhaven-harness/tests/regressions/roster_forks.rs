@@ -7,7 +7,6 @@ use nuhaven_proto::engine::{Engine, Output, Protocol, Settings, Setup};
 use nuhaven_proto::keys::{AuthorityKey, NodeKey};
 use nuhaven_proto::message::{Draft, Header, Message};
 use nuhaven_proto::roster::{RosterDraft, RosterHistory, SignedRoster};
-use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, EmptyQueues, MemberId, Now, Seq, Slot};
 use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_proto::wire;
@@ -29,9 +28,9 @@ fn rotate_to_minority_key(draft: &mut RosterDraft) {
     draft.members[ROTATED].keys = create_minority_key().public_keys();
 }
 
-fn sign_with_minority_key(roster: &SignedRoster, route_hint: u16) -> Message {
+fn sign_with_minority_key(roster: &SignedRoster, timestamp_micros: u64) -> Message {
     let slot = Slot { sender: MemberId(ROTATED as u16), seq: Seq::new(2, 1, 0) };
-    let draft = Draft { federation: roster.roster().federation, slot, route_hint, ..Draft::default() };
+    let draft = Draft { federation: roster.roster().federation, slot, timestamp_micros, ..Draft::default() };
     draft.sign(&create_minority_key()).unwrap()
 }
 
@@ -166,7 +165,7 @@ fn count_tracked_messages(
     };
     let (mut now, mut engine) = (Now::default(), Engine::new(Now::default(), setup).unwrap());
     for message in messages {
-        engine.handle_packet(now, message.header().slot().sender, Class::Inject, message.bytes().clone());
+        engine.handle_packet(now, message.header().slot().sender, Class::Push, message.bytes().clone());
     }
     for _ in 0..100 {
         // It requests a sync of the log.
@@ -185,9 +184,8 @@ fn start_with_the_other_branch_discards_the_messages_of_a_key_that_it_does_not_l
     let minority = first.create_successor(scenario.derive_authority_seed(), rotate_to_minority_key).unwrap();
     let majority = first.create_successor(scenario.derive_authority_seed(), |_| ()).unwrap();
     let slot = Slot { sender: MemberId(1), seq: Seq::new(2, 1, 0) };
-    let route_hint = Topology::new(minority.roster()).get_home_route(MemberId(FORKED as u16)) as u16;
-    let draft = Draft { federation: first.roster().federation, slot, route_hint, ..Draft::default() };
-    let messages = [sign_with_minority_key(first, route_hint), draft.sign(&scenario.derive_key(1)).unwrap()];
+    let draft = Draft { federation: first.roster().federation, slot, ..Draft::default() };
+    let messages = [sign_with_minority_key(first, 0), draft.sign(&scenario.derive_key(1)).unwrap()];
     let file_system = MemoryFileSystem::default();
     count_tracked_messages(scenario, &file_system, first.clone(), &[]);
     count_tracked_messages(scenario, &file_system, minority.clone(), &messages);

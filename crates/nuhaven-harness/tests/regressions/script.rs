@@ -312,7 +312,7 @@ impl Run {
         let sender = message.header().slot().sender;
         for node in self.list_honest_nodes() {
             let (receiver, bytes) = (MemberId(node as u16), message.bytes().clone());
-            self.simulation.inject_packet(Packet { sender, receiver, class: Class::Inject, bytes });
+            self.simulation.inject_packet(Packet { sender, receiver, class: Class::Push, bytes });
         }
     }
 

@@ -729,10 +729,12 @@ fn searching_node_with_a_full_backlog_keeps_voting() {
         run.apply_operations(&[Restart], &[RETURNING]);
         let search = SlowSearch::start(&mut run, move |packet| {
             let is_lost = |slot: Slot| loses_pushes && slot.index() % 10 == 9;
-            packet.receiver.index() != RETURNING
-                || !matches!(packet.class, Class::Inject | Class::Push)
-                || !wire::RoutedMessage::decode(packet.bytes.clone())
-                    .is_some_and(|routed| is_lost(routed.message.header().slot()))
+            match packet.class {
+                _ if packet.receiver.index() != RETURNING => true,
+                Class::Push => !Header::decode(packet.bytes.clone()).is_ok_and(|header| is_lost(header.slot())),
+                Class::Inject | Class::Shard => !loses_pushes,
+                _ => true,
+            }
         });
         search.run_until(&mut run, start_ms + 60 * u64::from(MESSAGE_COUNT) + TOTALITY_MS);
         assert!(!run.list_publications(RETURNING).contains(&first), "precondition: the search waits for the holder");

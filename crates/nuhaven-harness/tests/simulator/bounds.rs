@@ -136,6 +136,8 @@ fn full_window_survives_a_restart_and_stops_only_the_echo() {
     let online_count = require_node_0(&mut attack);
     for incarnation in 1..=CHAINS_PER_WINDOW + 4 {
         attack.offer_message(&attack.sign_message(incarnation, incarnation as u8, |_| ()), [0]);
+        // A message that a later term overtakes is refused.
+        attack.run_step();
     }
     attack.wait_for_votes();
     restart_node_0(&mut attack);

@@ -8,11 +8,8 @@ use bytes::Bytes;
 use nuhaven_harness::simulator::{Packet, Simulation};
 use nuhaven_proto::message::{Content, Draft, Header, Message};
 use nuhaven_proto::params::Thresholds;
-use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageId, Seq, Slot, Votes};
-use nuhaven_proto::wire::{
-    self, ChainVotes, Frame, MergedFrame, Probe, ProbeReply, Reroute, RoutedMessage, StreamPosition, TagKey,
-};
+use nuhaven_proto::wire::{self, ChainVotes, Frame, MergedFrame, Probe, ProbeReply, StreamPosition, TagKey};
 use parking_lot::Mutex;
 
 use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
@@ -41,7 +38,6 @@ pub struct Attack {
     offers: Vec<(usize, Message)>,
     /// By voter and subscriber; `None` until the subscription. A voter answers the probes of these nodes only.
     streams: BTreeMap<(usize, usize), Option<(StreamPosition, TagKey)>>,
-    topology: Topology,
     reported_votes: BTreeMap<(MessageId, usize), Votes>,
 }
 
@@ -76,15 +72,7 @@ impl Attack {
             list_message_ids(packet).into_iter().all(is_allowed)
                 && !state.drop_rule.as_ref().is_some_and(|rule| rule(packet))
         })));
-        let topology = Topology::new(simulation.roster().roster());
-        Self {
-            simulation,
-            state,
-            topology,
-            offers: Vec::new(),
-            streams: BTreeMap::new(),
-            reported_votes: BTreeMap::new(),
-        }
+        Self { simulation, state, offers: Vec::new(), streams: BTreeMap::new(), reported_votes: BTreeMap::new() }
     }
 
     pub fn thresholds(&self) -> Thresholds {
@@ -138,16 +126,10 @@ impl Attack {
         }
     }
 
-    /// A Byzantine root of the home route of `node` pushes `message` on that route.
+    /// The sender pushes `message` if it is Byzantine, and otherwise another Byzantine member.
     fn push_message(&mut self, message: &Message, node: usize) {
-        let get_route = |member: usize| self.topology.get_home_route(MemberId(member as u16));
-        let (header, route) = (message.header(), get_route(node));
-        let root = BYZANTINE.rev().find(|&member| get_route(member) == route).unwrap();
-        let reroute = (self.topology.get_message_route(header) != route).then(|| {
-            let key = self.simulation.scenario().derive_key(header.slot().sender.index());
-            Box::new(Reroute::sign(&key, header.slot().seq.roster_version(), header.id(), route as u16, 0))
-        });
-        self.send_packet(root, node, Class::Push, RoutedMessage { message: message.clone(), reroute }.encode());
+        let sender = Some(message.header().slot().sender.index()).filter(|sender| BYZANTINE.contains(sender));
+        self.send_packet(sender.unwrap_or(BYZANTINE.end - 1), node, Class::Push, message.bytes().clone());
     }
 
     /// Stops serving the offered messages, and lets honest nodes pass them on.

@@ -72,7 +72,7 @@ fn follower_publishes_and_delivers_without_vote_frames_or_children() {
     })));
     simulation.run_until_ms(14_000);
     assert_eq!(simulation.get_engine(node).mode(), Mode::Following);
-    assert!(simulation.get_engine(node).list_peers().iter().all(|peer| !peer.is_child));
+    assert!(simulation.get_engine(node).list_peers().iter().all(|peer| !peer.is_recipient));
     let deliveries = simulation.list_deliveries(node);
     let last_own = deliveries.iter().rfind(|version| version.slot.sender.index() == node).unwrap();
     assert!(simulation.scenario().publications[last_own.publication.unwrap() as usize].at.as_millis() > 5000);

@@ -25,3 +25,7 @@ mod stolen_key;
 mod support;
 mod totality;
 mod unavailable_messages;
+
+/// The allocator of the harness, with which a simulation is faster.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

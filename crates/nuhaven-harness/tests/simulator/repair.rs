@@ -35,8 +35,10 @@ fn false_claims_start_no_pulls() {
 fn node_that_gets_no_push_and_few_frames_delivers() {
     let mut simulation = Script::new().with_load(0..1, 5..6).start();
     simulation.set_packet_filter(Some(Box::new(|packet| {
-        let is_dropped =
-            matches!((packet.class, packet.sender.index()), (Class::Inject | Class::Push, _) | (Class::Vote, 4..));
+        let is_dropped = matches!(
+            (packet.class, packet.sender.index()),
+            (Class::Inject | Class::Push | Class::Shard, _) | (Class::Vote, 4..)
+        );
         packet.receiver.index() != 0 || !is_dropped
     })));
     simulation.assert_all_delivered();

@@ -3,7 +3,6 @@
 use nuhaven_harness::scenario::Operation::*;
 use nuhaven_harness::simulator::{self, Action};
 use nuhaven_proto::message::Draft;
-use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, MemberId};
 use nuhaven_proto::wire::{Packet, ProbeReply};
 
@@ -90,10 +89,9 @@ fn message_lost_with_a_newer_roster_does_not_supersede_saved_ones() {
     simulation.run_until_ms(1000);
     let slot = simulation.get_engine(0).list_outbox()[0].status.reference.expect("precondition: it is signed").slot;
     let (roster, sender, receiver) = (simulation.roster().roster(), MemberId(0), MemberId(1));
-    let route_hint = Topology::new(roster).get_home_route(receiver) as u16;
-    let draft = Draft { federation: roster.federation, slot, route_hint, ..Draft::default() };
+    let draft = Draft { federation: roster.federation, slot, ..Draft::default() };
     let bytes = draft.sign(&simulation.scenario().derive_key(0)).unwrap().bytes().clone();
-    simulation.inject_packet(simulator::Packet { sender, receiver, class: Class::Inject, bytes });
+    simulation.inject_packet(simulator::Packet { sender, receiver, class: Class::Push, bytes });
     [Wipe, Heal, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(2000, operation, [0]));
     simulation.apply_operation_at(2000, Partition, witnesses);
     simulation.apply_operation_at(5000, Heal, []);

@@ -4,7 +4,7 @@ use nuhaven_harness::simulator::{Options, Simulation};
 
 use crate::support::{SimulationExt, parse_scenario};
 
-/// Only Byzantine members relay, so they select the routes on which a sender receives pushes.
+/// Only Byzantine members relay.
 #[test]
 fn every_message_spreads_without_honest_relays() {
     let scenario = parse_scenario(

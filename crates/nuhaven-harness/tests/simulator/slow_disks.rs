@@ -171,7 +171,7 @@ fn old_history_is_checked_for_links_forks_and_equivocation() {
 
     let bytes = attack.sign_message(1, 9, |_| {}).bytes().clone();
     for receiver in HONEST.map(|index| MemberId(index as u16)) {
-        let packet = Packet { sender: reference.slot.sender, receiver, class: Class::Inject, bytes: bytes.clone() };
+        let packet = Packet { sender: reference.slot.sender, receiver, class: Class::Push, bytes: bytes.clone() };
         attack.simulation.inject_packet(packet);
     }
     attack.simulation.run_for(Duration::from_secs(2));

@@ -30,7 +30,7 @@ fn introduced_key_carries_only_roster_requests_and_their_responses() {
     .map(|packet| Packet::Roster(packet).encode());
     for (sender, receiver) in [(0, 1), (1, 0)] {
         for class in [Class::Control, Class::Vote, Class::Inject, Class::Push, Class::Pull] {
-            for bytes in [request.clone(), response.clone(), Packet::Attach.encode()] {
+            for bytes in [request.clone(), response.clone(), Packet::PauseShards.encode()] {
                 let transmit = Transmit { peer: MemberId(receiver), class, bytes };
                 network.endpoints.get_mut(&sender).unwrap().send(network.now, transmit);
             }

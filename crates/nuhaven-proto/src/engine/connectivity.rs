@@ -22,7 +22,6 @@ impl Engine {
         self.handle_roster_summary(peer, probe.roster);
         if self.liveness.record_probe(now, peer, probe.stream) {
             self.liveness.request_probes(self.broadcast.samples().get_voter(peer).map(|voter| voter.member));
-            self.relay.handle_peer_return(now, peer);
         }
         let reply = ProbeReply {
             nonce: probe.nonce,
@@ -30,13 +29,13 @@ impl Engine {
             position: self.announcer.renew_subscription(now, peer),
             is_voting: self.get_permission() == Permission::All,
             is_cut_off: self.liveness.is_disconnected(),
+            is_leaf: !self.relay.is_relay(),
             evidence_digest: self.broadcast.evidence().digest(),
         };
         self.send_reply(peer, &Packet::ProbeReply(reply));
     }
 
     pub(super) fn handle_probe_reply(&mut self, peer: MemberId, received_at: Duration, reply: ProbeReply) {
-        let now = self.now.monotonic;
         self.handle_roster_summary(peer, reply.roster);
         let elapsed = Duration::from_micros((received_at.as_micros() as u32).wrapping_sub(reply.nonce).into());
         let probed_at = received_at.saturating_sub(elapsed);
@@ -59,9 +58,7 @@ impl Engine {
             self.liveness.record_change();
         }
         self.liveness.record_cut_off(peer, reply.is_cut_off);
-        if has_returned {
-            self.relay.handle_peer_return(now, peer);
-        }
+        self.relay.record_leaf(peer, reply.is_leaf);
         self.compare_evidence(peer, reply.evidence_digest);
     }
 
@@ -114,7 +111,7 @@ impl Engine {
     /// Restarts the timeouts that a partition or a pause has distorted.
     pub(super) fn handle_outage_end(&mut self) {
         self.timers.degraded_at = self.now.monotonic;
-        self.relay.handle_outage_end(self.now.monotonic);
+        self.relay.injector.expire_all();
         self.subscriptions.reset_timeouts();
         self.requester.reset();
         self.queries.reset();
@@ -241,8 +238,8 @@ impl Engine {
         self.broadcast.mark_all_changed();
         // A fence that started during the recovery lacks this node's own promise.
         self.proposer.expedite_retry(self.member_id);
-        // A first publish then needs no handshake.
-        self.liveness.request_probes(self.relay.list_usual_roots());
+        // The first shards then need no handshake.
+        self.liveness.request_probes(self.relay.list_neighbors());
     }
 
     fn find_chains_awaiting_pruned(&self) -> BTreeSet<Slot> {

@@ -211,6 +211,7 @@ impl Engine {
         if self.rosters.has_replaced_version(signed.roster().version) {
             // These messages carry the keys of the discarded branch. Retries and pulls supply the valid ones again.
             self.payloads.clear_arrivals();
+            self.payloads.clear_offers();
             self.relay.clear_queue();
         }
         self.binder.remove_voters(&removed_voters);
@@ -237,16 +238,15 @@ impl Engine {
         self.run_publisher(|publisher, context| publisher.handle_roster_change(context));
         self.binder.remove_obsolete(&self.broadcast, self.broadcast.samples());
         self.binder.mark_all_changed();
+        self.payloads.clear_offers();
         self.relay.set_roster(&roster, self.limits);
         if previous.budget != roster.budget {
-            self.relay.handle_budget_change();
             self.responder.handle_budget_change();
         }
         self.announcer.retain_subscribers(|member| roster.get_active(member).is_some());
         self.revocations.retain(|&member, _| roster.get_active(member).is_none());
         for member in previous.active_ids().filter(|&member| roster.get_active(member).is_none()) {
             self.revocations.insert(member, (self.get_roster_summary(), self.now.monotonic + REVOCATION_GRACE_PERIOD));
-            self.relay.handle_detach(member);
             self.advertise_revocation(member, self.get_roster_summary());
         }
         let voters = self.broadcast.samples().voters().sample(&mut self.rng, ROSTER_GOSSIP_FANOUT);

@@ -6,7 +6,7 @@
 //! | `fence` | This node's requests for a new term, and its promises to others |
 //! | `stability` | Which slots and updates most members have delivered |
 //! | `receipts` | Which members have delivered an update |
-//! | `relay` | Pushes messages along the trees, in the fair order of `flow` |
+//! | `relay` | Spreads messages as coded shards, in the fair order of `flow` |
 //! | `payloads` | Verifies arrivals in batches |
 //! | `broadcast` | Votes, decides and delivers |
 //! | `votes` | Encodes this node's votes, and binds those of its sample to ids |
@@ -18,7 +18,8 @@
 //! |---|---|
 //! | `publishing` | A client's message to the relays |
 //! | `fencing`, `stability_queries`, `receipt_queries` | The requests and replies of those components |
-//! | `receiving` | An arrival to the log, the relay and the rules |
+//! | `relaying` | Offers and shards through the relay |
+//! | `receiving` | An arrival to the log and the rules |
 //! | `voting` | Frames to the rules, and their votes and deliveries to the log and out |
 //! | `repairing`, `chain_queries` | What is missing to requests, and requests to replies |
 //! | `connectivity`, `forgotten_echoes` | Probes, recovery and mode changes |
@@ -36,6 +37,7 @@ mod membership;
 mod publishing;
 mod receipt_queries;
 mod receiving;
+mod relaying;
 mod repairing;
 mod stability_queries;
 mod status;
@@ -164,8 +166,9 @@ pub struct Engine {
     relay: Relay,
     usage: Usage,
     traffic: Traffic,
-    /// Counts the rerouted copies of messages that this node held already.
-    reroute_usage: Usage,
+    /// Counts every offer, including those of messages that this node holds already.
+    offer_usage: Usage,
+    decoding_observer: Option<std::sync::mpsc::Sender<crate::message::Message>>,
     allowances: Allowances,
     payloads: Payloads,
     broadcast: Broadcast,
@@ -237,7 +240,8 @@ impl Engine {
             relay: Relay::new(member_id, &roster, limits),
             usage: Usage::default(),
             traffic: Traffic::default(),
-            reroute_usage: Usage::default(),
+            offer_usage: Usage::default(),
+            decoding_observer: None,
             allowances: Allowances::default(),
             payloads: Payloads::new(verifier),
             announcer: Announcer::new(stream),
@@ -383,7 +387,6 @@ impl Engine {
             }
             Packet::Deferred(slots) => self.requester.handle_deferral(now, peer, &slots),
             Packet::Unavailable(slots) => self.handle_refusals(peer, slots),
-            Packet::AttachReply { is_accepted } => self.relay.handle_attach_reply(now, peer, is_accepted),
             Packet::State(packet) => self.handle_state_packet(peer, *packet, bytes.len()),
             _ if !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
             Packet::Probe(probe) => self.handle_probe(peer, &probe),
@@ -402,8 +405,7 @@ impl Engine {
             Packet::CancelPull(slots) => self.responder.cancel_pulls(peer, slots),
             Packet::Search(search) => self.handle_search(peer, search),
             Packet::Holdings(holdings) => self.searches.handle_holdings(peer, &holdings),
-            Packet::Attach => self.relay.handle_attach(now, peer),
-            Packet::Detach => self.relay.handle_detach(peer),
+            Packet::PauseShards => self.relay.handle_pause(now, peer),
             Packet::Evidence(first, second) => self.handle_evidence(peer, first, second),
             Packet::EvidenceRequest { known } => self.handle_evidence_request(peer, &known),
             Packet::Roster(packet) => self.handle_roster_packet(peer, packet),
@@ -424,15 +426,14 @@ impl Engine {
         let due_at = if has_input {
             Some(Duration::ZERO)
         } else {
-            vote_time.into_iter().chain(self.stability.get_due_time()).min()
+            vote_time.into_iter().chain(self.stability.get_due_time()).chain(self.relay.get_due_time()).min()
         };
         due_at.map(|due_at| due_at.max(self.timers.batch.ready_at))
     }
 
     /// The path of every message: verify and store it, count the votes, apply the rules, and sync the log once.
     fn run_batch(&mut self, queues: &dyn SendQueues) {
-        self.accept_arrivals();
-        self.forward_messages(queues);
+        self.relay_messages(queues);
         self.check_conflicting_headers();
         self.answer_frame_requests(queues);
         self.apply_voter_inputs();
@@ -449,10 +450,10 @@ impl Engine {
                     && !self.publisher.is_fencing()
                     && self.requester.is_idle()
                     && self.searches.is_idle()
-                    && !self.relay.has_injections()))
+                    && self.relay.injector.is_idle()))
             && self.responder.is_idle()
             && self.current_state.as_ref().is_none_or(current_state::CurrentState::is_idle)
-            && !self.relay.has_queued_pushes()
+            && self.relay.is_idle()
             && !self.liveness.has_requests()
             && self.receipts.is_idle(self.now.monotonic);
         self.timers.maintained_at + if is_idle { Liveness::PROBE_INTERVAL } else { MAINTENANCE_INTERVAL }
@@ -510,16 +511,15 @@ impl Protocol for Engine {
         self.liveness.record_packet(now.monotonic, peer);
         match class {
             _ if peer == self.member_id => {}
-            Class::Shard => {}
             Class::Vote => self.handle_frame(peer, bytes),
             Class::Control => self.handle_control(peer, &bytes),
-            Class::Inject | Class::Push | Class::Pull => {
-                // No other probe shows the roster of a peer outside the sample.
-                let needs_probe = self.payloads.is_banned_provisionally(self.now.monotonic, peer);
-                self.liveness.request_probes(needs_probe.then_some(peer));
-                self.handle_message(peer, class, bytes)
-            }
+            Class::Inject => self.handle_offer(peer, bytes),
+            Class::Shard => self.handle_shards(peer, &bytes),
+            Class::Push | Class::Pull => self.handle_message(peer, class, bytes),
         }
+        // No other probe shows the roster of a peer outside the sample.
+        let needs_probe = class > Class::Control && self.payloads.is_banned_provisionally(self.now.monotonic, peer);
+        self.liveness.request_probes(needs_probe.then_some(peer));
     }
 
     fn poll_output(&mut self, now: Now, queues: &dyn SendQueues, output: &mut Output) {
@@ -539,11 +539,9 @@ impl Protocol for Engine {
             }
             self.send_requests(queues);
         }
-        self.forward_messages(queues);
         self.send_responses(queues);
         self.poll_roster_sync();
         self.poll_current_state();
-        std::mem::take(&mut self.relay.packets).iter().for_each(|(peer, packet)| self.send_packet(*peer, packet));
         output.transmits.append(&mut self.output.transmits);
         output.events.append(&mut self.output.events);
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::RngExt;
 
 use super::{
     Deletion, Engine, Event, ImportedUpdate, NodeState, OutboxEntry, PublishError, PublishRequest, UpdateStatus,
@@ -13,13 +12,13 @@ use crate::message::{Header, Message, OutboxId};
 use crate::publisher::{Checked, Context, Publisher, estimate_idle_latency};
 use crate::relay::Spread;
 use crate::storage::{Gap, Record};
-use crate::topology::Route;
-use crate::types::{Class, MessageId, MessageRef, Now, SendQueues};
-use crate::wire::{Reroute, RoutedMessage};
+use crate::types::{MessageId, MessageRef, Now, SendQueues};
+use crate::wire::MAX_CONTENT_SIZE;
 
 /// It is above the limits of all other traffic, so that none of it can starve this node's own messages.
 const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(500);
-const MAX_RETRIES_PER_PASS: usize = 256;
+/// The least time before a retry, apart from two round trips and two vote intervals.
+const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(400);
 
 impl Engine {
     /// Accepts an update, or returns the one that has its idempotency key and content. [`Event::UpdateChanged`] reports
@@ -143,7 +142,6 @@ impl Engine {
             stability: &mut self.stability,
             log: self.durability.log(),
             rng: &mut self.rng,
-            choose_route: &|rng| self.relay.choose_route(self.now.monotonic, rng) as u16,
             can_keep_seq: &|origin_version| self.broadcast.can_keep_seq(origin_version),
         };
         let result = function(&mut self.publisher, &mut context);
@@ -175,17 +173,22 @@ impl Engine {
         }
         self.update_quorum_version();
         let (durable_batch, mut room) = (self.durability.last_durable(), self.get_uplink_room(queues));
-        while room > 0
-            && let Some(message) =
-                self.run_publisher(|publisher, context| publisher.poll_sendable(context, durable_batch))
-        {
-            self.store_own_message(&message);
-            let routed = RoutedMessage { message, reroute: None };
-            let route = self.relay.find_better_route(self.now.monotonic, &routed, &mut self.rng);
-            let reroute = route.filter(|_| self.get_send_error().is_none()).map(|route| (route, self.rng.random()));
-            if !self.broadcast.has_echo_quorum(routed.message.header().reference()) {
-                room = room.saturating_sub(self.inject_message(routed.message, reroute));
+        while room > 0 && self.relay.may_inject() {
+            let (mut messages, mut size) = (Vec::new(), 0);
+            while size < room.min(MAX_CONTENT_SIZE)
+                && let Some(message) =
+                    self.run_publisher(|publisher, context| publisher.poll_sendable(context, durable_batch))
+            {
+                self.store_own_message(&message);
+                if !self.broadcast.has_echo_quorum(message.header().reference()) {
+                    size += message.bytes().len();
+                    messages.push(message);
+                }
             }
+            if messages.is_empty() {
+                return;
+            }
+            room = room.saturating_sub(self.inject_messages(&messages, room, queues));
         }
     }
 
@@ -216,23 +219,6 @@ impl Engine {
         originals.iter().for_each(|original| self.store_own_message(original));
     }
 
-    /// Returns the bytes sent.
-    fn inject_message(&mut self, message: Message, reroute: Option<(Route, u32)>) -> usize {
-        let (now, id) = (self.now.monotonic, message.header().id());
-        let reroute = reroute.map(|(route, nonce)| {
-            Box::new(Reroute::sign(self.publisher.key(), self.rosters.current_version(), id, route as u16, nonce))
-        });
-        let (routed, transmits) = (RoutedMessage { message, reroute }, &mut self.output.transmits);
-        let first_transmit = transmits.len();
-        self.relay.inject_message(now, &routed, |root| self.liveness.has_answered(now, root), transmits);
-        let byte_count = transmits[first_transmit..].iter().map(|transmit| transmit.bytes.len()).sum();
-        let share = self.get_share(routed.message.header());
-        self.relay.forward_message(Class::Push, &routed, share);
-        self.counters.rerouted_messages += u64::from(routed.reroute.is_some());
-        self.timers.active_at = now;
-        byte_count
-    }
-
     pub(super) fn maintain_outbox(&mut self, queues: &dyn SendQueues) {
         let is_quorum_voting = self.state() == NodeState::Ready
             && self.liveness.deciding_count() >= self.get_required_voter_count()
@@ -249,8 +235,8 @@ impl Engine {
         if room == 0 || self.liveness.is_disconnected() || self.get_send_error().is_some() {
             return;
         }
-        let (now, round_trip_time, push_slack) =
-            (self.now.monotonic, self.liveness.median_round_trip_time(), self.get_push_slack());
+        let (now, round_trip_time) = (self.now.monotonic, self.liveness.median_round_trip_time());
+        let timeout = MIN_RETRY_TIMEOUT + 2 * (round_trip_time + self.limits.vote_interval) + 2 * self.get_push_slack();
         // Liars can echo to the sender alone, and members that have echoed can lose the message.
         let is_uncommitted = |head: &MessageRef| head.slot.index() >= self.broadcast.get_ends(head.slot).committed;
         let overdue = self.publisher.find_overdue(now).filter(is_uncommitted);
@@ -260,17 +246,24 @@ impl Engine {
             _ if reference.slot.index() < self.broadcast.get_ends(reference.slot).voted => Spread::Voted,
             _ => Spread::Unknown,
         };
-        let mut retries = self.relay.list_retries(now, round_trip_time, push_slack, &mut self.rng, get_spread);
-        if let Some(head) = overdue.filter(|head| !self.relay.is_injecting(head.slot.seq)) {
-            retries.insert(0, (head, self.relay.choose_route(now, &mut self.rng), self.rng.random()));
-        }
-        for (reference, route, nonce) in retries.into_iter().take(MAX_RETRIES_PER_PASS) {
-            if room > 0
-                && self.publisher.is_in_flight(reference)
-                && let Some(message) = self.run_publisher(|publisher, context| publisher.read_slot(context, reference))
+        let first_queued = self.relay.get_first_queued_slot().map(|slot| slot.seq);
+        overdue.into_iter().for_each(|head| self.relay.injector.insert_overdue(head));
+        let mut retries = self.relay.injector.list_retries(now, timeout, first_queued, get_spread).into_iter();
+        while room > 0 && retries.len() > 0 && self.relay.may_inject() {
+            let (mut messages, mut size) = (Vec::new(), 0);
+            while size < room.min(MAX_CONTENT_SIZE)
+                && let Some(reference) = retries.next()
             {
-                room = room.saturating_sub(self.inject_message(message, Some((route, nonce))));
+                if self.publisher.is_in_flight(reference)
+                    && let Some(message) =
+                        self.run_publisher(|publisher, context| publisher.read_slot(context, reference))
+                {
+                    size += message.bytes().len();
+                    messages.push(message);
+                }
             }
+            self.counters.resent_messages += messages.len() as u64;
+            room = room.saturating_sub(self.inject_messages(&messages, room, queues));
         }
     }
 }

@@ -1,21 +1,19 @@
-//! Routes an arriving message through its verification to the log, the relay and the rules.
+//! Routes an arriving message through its verification to the log and the rules.
 
 use bytes::Bytes;
 
 use super::Engine;
 use crate::broadcast::Admission;
 use crate::flow::{Allowances, Share};
-use crate::message::Header;
+use crate::message::{Header, Message};
 use crate::payloads::{Arrival, HeaderArrival};
-use crate::relay::PushAction;
 use crate::repair::Extent;
 use crate::roster::Quota;
 use crate::storage::Record;
-use crate::types::{Class, MemberId, SendQueues};
-use crate::wire::RoutedMessage;
+use crate::types::{Class, MemberId};
 
 /// A sender stops at one day of its quota. Its peers allow more, since each has counted from its own start.
-const MAX_BORROWED_DAYS: f64 = 2.0;
+pub(super) const MAX_BORROWED_DAYS: f64 = 2.0;
 
 impl Engine {
     pub(super) fn get_quota(&self, member: MemberId) -> Quota {
@@ -31,8 +29,8 @@ impl Engine {
     pub(super) fn handle_message(&mut self, peer: MemberId, class: Class, bytes: Bytes) {
         let now = self.now.monotonic;
         let is_own_federation = |header: &Header| header.federation() == self.rosters.current().roster().federation;
-        let routed = RoutedMessage::decode(bytes.clone());
-        let Some(routed) = routed.filter(|routed| is_own_federation(routed.message.header())) else {
+        let Some(message) = Message::decode(bytes.clone()).ok().filter(|message| is_own_federation(message.header()))
+        else {
             let size = bytes.len();
             match Header::decode(bytes).ok().filter(is_own_federation) {
                 Some(header) if class == Class::Pull && header.bytes().len() == size => {
@@ -42,66 +40,73 @@ impl Engine {
             }
             return;
         };
-        let (header, reference) = (routed.message.header(), routed.message.header().reference());
+        let (header, reference) = (message.header(), message.header().reference());
         if class == Class::Pull {
             self.record_unusable_response(peer, header);
-            self.publisher.repair_original(self.durability.log(), &routed.message);
+            self.publisher.repair_original(self.durability.log(), &message);
         }
-        let push_action = match class {
-            _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => PushAction::Refuse,
-            Class::Pull if self.requester.handle_response(now, peer, reference.slot, bytes.len()) => {
-                PushAction::Receive
-            }
+        let is_accepted = match class {
+            _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => false,
             // A response is never too late for a message that is still missing.
-            Class::Pull if self.is_missing(reference) => PushAction::Receive,
-            Class::Pull => PushAction::Refuse,
-            _ => self.relay.classify_push(now, peer, class, &routed),
+            Class::Pull => {
+                self.requester.handle_response(now, peer, reference.slot, bytes.len()) || self.is_missing(reference)
+            }
+            // A member passes on another's message at its own expense.
+            _ => {
+                self.relay.has_room(now, self.get_share(header))
+                    && (peer == reference.slot.sender || self.try_charge(peer, Allowances::SIGNATURE_COST))
+            }
         };
-        let version =
-            routed.reroute.as_ref().map_or(reference.slot.seq.roster_version(), |reroute| reroute.roster_version);
-        let Some(signing_key) = self.rosters.get(version).and_then(|_| self.rosters.get_signing_key(reference.slot))
-        else {
-            return self.roster_sync.handle_advertisement(now, peer, version, &self.rosters);
+        self.admit_message(peer, class, Some(peer), message, is_accepted);
+    }
+
+    /// `source` has sent the last shard. `is_signed` says whether the sender has signed the unit, and so answers for its content.
+    pub(super) fn handle_decoded_message(&mut self, source: MemberId, message: Message, is_signed: bool) {
+        let slot = message.header().slot();
+        self.requester.record_push(self.now.monotonic, source, slot.index() < self.broadcast.get_ends(slot).voted);
+        let is_accepted = message.header().federation() == self.rosters.current().roster().federation
+            && !self.payloads.is_banned(self.now.monotonic, slot.sender);
+        self.admit_message(source, Class::Shard, is_signed.then_some(slot.sender), message, is_accepted);
+    }
+
+    fn admit_message(
+        &mut self,
+        peer: MemberId,
+        class: Class,
+        culprit: Option<MemberId>,
+        message: Message,
+        is_accepted: bool,
+    ) {
+        let (now, header, reference) = (self.now.monotonic, message.header(), message.header().reference());
+        let Some(signing_key) = self.rosters.get_signing_key(reference.slot) else {
+            return self.roster_sync.handle_advertisement(
+                now,
+                peer,
+                reference.slot.seq.roster_version(),
+                &self.rosters,
+            );
         };
         let origin = header.origin_slot();
         let Some(origin_key) = self.rosters.get_signing_key(origin) else {
             return self.roster_sync.handle_advertisement(now, peer, origin.seq.roster_version(), &self.rosters);
         };
-        let admission = match (push_action, self.broadcast.check_admission(reference, signing_key)) {
-            (PushAction::Refuse, _) => Admission::Refused,
-            (PushAction::Ignore, Admission::Store | Admission::HeaderOnly) => Admission::Known,
-            (_, admission) => admission,
-        };
-        // Any sender can make every parent push a rerouted copy late.
-        if push_action == PushAction::Receive && class == Class::Push && routed.reroute.is_none() {
-            self.requester.record_push(
-                now,
-                peer,
-                reference.slot.index() < self.broadcast.get_ends(reference.slot).voted,
-            );
-        }
+        let admission =
+            if is_accepted { self.broadcast.check_admission(reference, signing_key) } else { Admission::Refused };
         let should_verify = match admission {
-            Admission::Refused => false,
+            Admission::Refused | Admission::Known => false,
             Admission::Occupied => {
-                self.add_conflicting_header(peer, header);
+                culprit.into_iter().for_each(|culprit| self.add_conflicting_header(culprit, header));
                 self.damaged.contains(reference)
             }
-            Admission::Known if routed.reroute.is_some() && self.exceeds_reroute_quota(reference.slot.sender) => false,
-            _ if push_action == PushAction::Forward => {
-                let share = self.get_share(header);
-                self.relay.try_admit(peer, share) && self.is_within_quota(header)
-            }
-            Admission::Known => self.relay.may_withdraw(&routed) && self.try_charge(peer, Allowances::SIGNATURE_COST),
             Admission::Store | Admission::HeaderOnly => self.is_within_quota(header),
         };
         if should_verify {
-            self.payloads.push_arrival(Arrival { peer, class, signing_key, origin_key, routed });
+            self.payloads.push_arrival(Arrival { peer, class, culprit, signing_key, origin_key, message });
             if self.payloads.is_full() {
                 self.accept_arrivals();
             }
         } else if matches!(admission, Admission::Known | Admission::Occupied) {
             self.counters.duplicate_messages += 1;
-            self.relay.record_copy(now, peer, class, &routed, false);
         } else {
             self.counters.refused_messages += 1;
         }
@@ -169,68 +174,26 @@ impl Engine {
             || slot.index() < self.broadcast.get_ends(slot).voted
     }
 
-    fn exceeds_reroute_quota(&mut self, sender: MemberId) -> bool {
-        let quota = self.get_quota(sender);
-        self.reroute_usage.get_quota_delay(self.now.monotonic, sender, &quota, MAX_BORROWED_DAYS).is_some()
-    }
-
     pub(super) fn accept_arrivals(&mut self) {
         if self.payloads.is_empty() {
             return;
         }
         self.accept_header_arrivals();
         for (arrival, is_valid) in self.payloads.verify_batch(self.now.monotonic) {
-            let &Arrival { peer, class, signing_key, ref routed, .. } = &arrival;
-            let is_relayed = class != Class::Pull && self.relay.is_relay_of(routed);
-            let is_withdrawal = class != Class::Pull && self.relay.may_withdraw(routed);
-            // Such copies would replace each other in the queue, so no budget would limit their signature checks.
-            if is_valid && is_relayed && self.relay.is_redundant_reroute(class, routed) {
-                self.counters.duplicate_messages += 1;
-                continue;
-            }
-            if !is_valid || ((is_relayed || is_withdrawal) && self.has_forged_reroute(routed)) {
+            if !is_valid {
                 self.counters.invalid_signatures += 1;
-                self.payloads.ban_peer(self.now.monotonic, peer);
-                self.relay.remove_parent(peer);
-                continue;
+            } else if arrival.class == Class::Push {
+                let share = self.get_share(arrival.message.header());
+                self.counters.duplicate_messages +=
+                    u64::from(!self.relay.accept_push(self.now.monotonic, arrival, share));
+            } else {
+                self.store_arrival(&arrival);
             }
-            let admission = self.broadcast.check_admission(routed.message.header().reference(), signing_key);
-            let is_first = admission == Admission::Store && !(is_relayed && self.relay.has_copy(routed));
-            let share = self.get_share(routed.message.header());
-            self.relay.record_copy(self.now.monotonic, peer, class, routed, is_first);
-            if is_relayed {
-                self.relay.forward_arrival(arrival, share);
-                continue;
-            }
-            if is_withdrawal {
-                self.relay.withdraw_message(share.slot);
-            }
-            self.store_arrival(&arrival);
         }
     }
 
-    /// Forwards the queued messages whose turn has come, and takes them in.
-    pub(super) fn forward_messages(&mut self, queues: &dyn SendQueues) {
-        if self.relay.has_queued_pushes() {
-            let (frontier, transmits) = (self.broadcast.frontier(), &mut self.output.transmits);
-            let arrivals =
-                self.relay.poll_pushes(self.now.monotonic, queues, |slot| frontier.contains(slot), transmits);
-            arrivals.iter().for_each(|arrival| self.store_arrival(arrival));
-        }
-    }
-
-    fn has_forged_reroute(&self, RoutedMessage { message, reroute }: &RoutedMessage) -> bool {
-        reroute.as_ref().is_some_and(|reroute| {
-            let sender = self
-                .rosters
-                .get(reroute.roster_version)
-                .and_then(|roster| roster.get_active(message.header().slot().sender));
-            sender.is_none_or(|sender| !reroute.is_valid(sender.keys.signing, message.header().id()))
-        })
-    }
-
-    fn store_arrival(&mut self, &Arrival { peer, class, signing_key, ref routed, .. }: &Arrival) {
-        let (now, message, reference) = (self.now.monotonic, &routed.message, routed.message.header().reference());
+    pub(super) fn store_arrival(&mut self, &Arrival { peer, class, signing_key, ref message, .. }: &Arrival) {
+        let (now, reference) = (self.now.monotonic, message.header().reference());
         let (slot, admission) = (reference.slot, self.broadcast.check_admission(reference, signing_key));
         if slot.sender == self.member_id {
             self.handle_own_message(message.header());
@@ -251,7 +214,9 @@ impl Engine {
             if slot.index() >= self.broadcast.get_ends(slot).delivered {
                 let share = self.get_share(message.header());
                 self.traffic.record_message(now, slot.sender, share.cost);
-                self.relay.charge_budget(now, share);
+                if class == Class::Pull {
+                    self.relay.charge_pull(now, share);
+                }
                 self.usage.charge_quota(
                     now,
                     slot.sender,
@@ -272,13 +237,11 @@ impl Engine {
         if class == Class::Pull && is_new {
             self.searches.record_arrival(peer, slot);
         }
-        if admission == Admission::Known && routed.reroute.is_some() && class != Class::Pull {
-            let quota = self.get_quota(slot.sender);
-            self.reroute_usage.charge_quota(now, slot.sender, &quota, message.header().payload_size());
-        }
-        if is_new || routed.reroute.is_some() {
-            let share = self.get_share(message.header());
-            self.relay.add_usage(share);
+        if class == Class::Pull {
+            for liar in self.relay.find_liars(now, message) {
+                self.counters.invalid_signatures += 1;
+                self.payloads.ban_peer(now, liar);
+            }
         }
         *match admission {
             Admission::Refused => &mut self.counters.refused_messages,
@@ -289,15 +252,5 @@ impl Engine {
         if admission == Admission::Occupied || (is_new && self.broadcast.is_forked(slot)) {
             self.add_conflicting_header(peer, message.header());
         }
-    }
-
-    pub(super) fn maintain_relay(&mut self) {
-        let now = self.now.monotonic;
-        let is_behind = self.following.is_following()
-            && (self.following.start_count > 0 || self.following.get_lag(now) > self.limits.stall_timeout);
-        let (needs_pushes, push_slack) = (!self.broadcast.is_full_of_later_messages(), self.get_push_slack());
-        self.relay.maintain_attachments(now, is_behind, needs_pushes, push_slack, |member| {
-            self.liveness.estimate_round_trip_time(now, member).filter(|_| !self.payloads.is_banned(now, member))
-        });
     }
 }

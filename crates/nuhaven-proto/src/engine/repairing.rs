@@ -53,7 +53,9 @@ impl Engine {
             .collect();
         let members =
             samples.voters().iter().map(|voter| voter.member).chain(sources).take_while(|_| !self.requester.is_idle());
-        let usable = members.filter(|&member| !self.payloads.is_banned(now, member));
+        let usable = members.filter(|&member| {
+            !self.payloads.is_banned(now, member) && self.broadcast.roster().get_active(member).is_some()
+        });
         let peers = usable.filter_map(|member| Some((estimate_round_trip_time(member)?, member))).collect();
         if !self.durability.is_congested() {
             let max_window_bytes = self.broadcast.backlog_size().get_max_pulled_bytes() as usize;
@@ -74,7 +76,7 @@ impl Engine {
                     certainty == Certainty::Committed || slot.index() < self.broadcast.get_ends(slot).committed;
                 let is_within_budget =
                     || self.relay.may_pull(now, Share::new(&self.limits, self.broadcast.roster(), slot, 0));
-                if is_committed || is_within_budget() {
+                if is_committed || (!self.relay.is_arriving(slot) && is_within_budget()) {
                     PullPlan::Request(target, Extent::Message, None)
                 } else {
                     PullPlan::Postpone
@@ -114,6 +116,9 @@ impl Engine {
     }
 
     fn send_pull(&mut self, peer: MemberId, targets: &[Target], extent: Extent, byte_limit: u32) {
+        if self.rosters.current().roster().get_active(peer).is_none() {
+            return;
+        }
         self.counters.pull_requests += targets.len() as u64;
         let create_packet = if extent == Extent::Header { Packet::HeaderPull } else { Packet::Pull };
         for targets in targets.chunks(MAX_PULL_TARGETS) {

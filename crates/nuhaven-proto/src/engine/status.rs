@@ -78,7 +78,7 @@ impl Engine {
             outbox_messages,
             outbox_bytes,
             tracked_messages: self.broadcast.version_count(),
-            cache_bytes: self.relay.queued_bytes(),
+            cache_bytes: self.relay.held_bytes(),
             counters: self.get_counters(),
         }
     }
@@ -117,11 +117,16 @@ impl Engine {
     }
 
     pub fn get_counters(&self) -> Counters {
+        let relay = self.relay.get_counters();
         Counters {
             published_messages: self.publisher.signed_count,
             carried_messages: self.publisher.carried_count,
-            skipped_pushes: self.relay.skipped_push_count,
-            parent_changes: self.relay.parent_change_count(),
+            invalid_signatures: self.counters.invalid_signatures + self.payloads.invalid_offer_count,
+            skipped_pushes: relay.skipped_pushes,
+            decoded_units: relay.decoded_units,
+            corrupt_units: relay.corrupt_units,
+            regenerated_shards: relay.regenerated_shards,
+            requested_shards: relay.requested_shards,
             pull_timeouts: self.requester.timeout_count,
             expired_pulls: self.responder.expired_count,
             following_starts: self.following.start_count,
@@ -145,7 +150,7 @@ impl Engine {
         problems.into_iter().flatten().collect()
     }
 
-    /// Lists the members that this node exchanges votes or pushed messages with.
+    /// Lists the members that this node exchanges votes or shards with.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
         let (now, members) = (self.now.monotonic, self.rosters.current().roster().active_ids());
         let statuses = members.filter(|&member| member != self.member_id).map(|member| {
@@ -154,13 +159,13 @@ impl Engine {
                 member,
                 is_in_sample: self.broadcast.samples().current().contains(member),
                 is_subscriber: self.announcer.is_subscriber(member),
-                is_parent: self.relay.is_parent(member),
-                is_child: self.relay.is_child(member),
+                is_source: self.relay.is_source(member),
+                is_recipient: self.relay.is_recipient(member),
                 is_responsive: heard_at.is_some() && self.liveness.is_responsive(now, member),
                 idle_time: heard_at.map(|heard_at| now - heard_at),
                 round_trip_time: self.liveness.get_round_trip_time(member),
             }
         });
-        statuses.filter(|peer| peer.is_in_sample || peer.is_subscriber || peer.is_parent || peer.is_child).collect()
+        statuses.filter(|peer| peer.is_in_sample || peer.is_subscriber || peer.is_source || peer.is_recipient).collect()
     }
 }

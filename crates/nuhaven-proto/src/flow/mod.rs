@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `queue` | Fair order by reserved rate, paced at the budget |
-//! | `usage` | Each sender's credit, and the day of quota that it can borrow |
+//! | `usage` | The day of quota that each sender can borrow |
 //! | `traffic` | Each sender's recent rates, for operators |
 //! | `allowance` | The work that a peer's requests and frames may cause |
 //! | `rate` | Buckets and timers |
@@ -17,7 +17,7 @@ mod traffic;
 mod usage;
 
 pub use allowance::Allowances;
-pub use queue::{FairQueue, Share};
+pub use queue::{FairQueue, Outlet, Share};
 pub use rate::{Bucket, Median, Pacer, Rate, Timer};
 pub use share::compute_fair_share;
 pub use traffic::{Traffic, TrafficRates};

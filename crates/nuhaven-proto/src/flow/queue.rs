@@ -1,201 +1,223 @@
-//! The fair queue: the sender with the lowest usage per weight goes first, in index order.
+//! The fair queue. A sender's items leave in slot order, in the first of these ways that is open:
 //!
-//! Usage is what a sender has offered lately, in all stripes. It includes what waits or was refused, which tells a
-//! flood from a large message, and excludes the message whose turn it is.
+//! | Way | Condition | Limit |
+//! |---|---|---|
+//! | Reserved | Its reserved rate has paid for the item during the wait | None; those rates sum to the budget |
+//! | Credit | Its *rank* is below 1 | [`CREDIT_SHARE`] of the budget, and the uplink |
+//! | Borrowed | | [`IDLE_SHARE`] of the budget, and an idle uplink |
+//!
+//! The rank is what a sender has lately sent above its reserved rate, plus what it has queued, over its credit. The lowest
+//! rank goes first. The burst and the uplink's queue are open to a sender in proportion to what it has left of its credit,
+//! because the others would wait at every hop if the heaviest sender could keep them exhausted.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::{Bucket, Rate};
+use super::Bucket;
 use crate::member_table::MemberTable;
+use crate::message::MAX_MESSAGE_SIZE;
 use crate::types::{MemberId, Slot};
 
-const USAGE_TIME_CONSTANT: Duration = Duration::from_secs(3);
-/// Capacity is idle, and can be borrowed, below this share of the budget. The rest absorbs bursts. The budget
-/// itself leaves slack on the link.
+/// A credit is four maximal messages, and this time of the reserved rate.
+const BASE_CREDIT: f64 = 4.0 * MAX_MESSAGE_SIZE as f64;
+const CREDIT_SECONDS: f64 = 4.0;
+/// Usage above the reserved rate is forgotten with this time constant, so a sender recovers from any borrowing.
+const USAGE_SECONDS: f64 = 10.0;
+/// The budget leaves slack on the link. Senders within their credit may use this much, so that a flood within its own
+/// reservation does not stop one that is slightly above its rate.
+const CREDIT_SHARE: f64 = 1.1;
+/// Capacity is idle below this share of the budget.
 const IDLE_SHARE: f64 = 0.95;
-
-/// It covers the time between two polls.
+const BURST_SECONDS: f64 = 0.2;
+/// The share of the burst that is open to every sender. It covers the time between two polls.
 const MIN_BURST_SHARE: f64 = 0.25;
+/// Above this memory, the newest items of the senders with the highest rank are dropped.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
 
-/// A message's claim on a queue.
+/// An item's claim on the queue.
 #[derive(Clone, Copy, Debug)]
 pub struct Share {
     pub slot: Slot,
     pub cost: f64,
     /// The sender's reserved rate, in cost per second.
     pub weight: f64,
-    /// Usage up to this does not count.
-    pub credit: f64,
+}
+
+/// Receives the items that leave the queue.
+pub trait Outlet<T> {
+    /// At most 0 for an idle uplink, and 1 for a full one.
+    fn get_uplink_load(&self) -> f64;
+
+    /// An obsolete item is charged and dropped, without waiting for its turn.
+    fn is_obsolete(&self, item: &T) -> bool;
+
+    /// Returns whether the item leaves now whatever its rank. It is charged like any other.
+    fn is_due(&self, item: &T) -> bool;
+
+    fn send_item(&mut self, item: T);
+}
+
+struct Entry<T> {
+    share: Share,
+    byte_count: usize,
+    item: T,
 }
 
 struct SenderQueue<T> {
-    items: VecDeque<(Share, T)>,
+    entries: VecDeque<Entry<T>>,
     cost: f64,
+    /// What the reserved rate has paid since the queue was last empty, and no item has taken.
+    paid_cost: f64,
+    paid_at: Duration,
 }
 
-/// Whether the sender *borrows*, by exceeding its quota or by keeping a standing queue, and its usage per weight, whose
-/// bits order like the non-negative number itself.
-type Rank = (bool, u64);
-
-fn get_quota_left((is_borrowing, usage_bits): Rank) -> f64 {
-    if is_borrowing { 0.0 } else { (1.0 - f64::from_bits(usage_bits) / USAGE_TIME_CONSTANT.as_secs_f64()).max(0.0) }
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    excess_cost: f64,
+    updated_at_seconds: f64,
 }
 
-pub struct FairQueue<T> {
-    sender_queues: BTreeMap<MemberId, SenderQueue<T>>,
-    usages: MemberTable<f64>,
-    decayed_at: Duration,
-    total_cost: f64,
-    /// For the whole rate and for its idle share. Every item is charged to both.
-    buckets: [Bucket; 2],
-    /// More than this of one sender is a standing queue.
-    pub burst_cost: f64,
-    /// The number of stripes. A standing queue here probably exists in each of them.
-    pub backlog_factor: f64,
-}
-
-impl<T> Default for FairQueue<T> {
-    fn default() -> Self {
-        let (sender_queues, usages, decayed_at, total_cost, buckets) = Default::default();
-        Self { sender_queues, usages, decayed_at, total_cost, buckets, burst_cost: f64::INFINITY, backlog_factor: 1.0 }
+impl Usage {
+    fn get_excess_cost(&self, now: Duration, weight: f64) -> f64 {
+        let seconds = now.as_secs_f64() - self.updated_at_seconds;
+        ((self.excess_cost - weight * seconds) / (1.0 + seconds / USAGE_SECONDS)).max(0.0)
     }
 }
 
+pub struct FairQueue<T> {
+    budget_rate: f64,
+    sender_queues: BTreeMap<MemberId, SenderQueue<T>>,
+    usages: MemberTable<Usage>,
+    byte_count: usize,
+    /// The highest rank at the last poll.
+    max_rank: f64,
+    /// For [`CREDIT_SHARE`] and [`IDLE_SHARE`]. Every item is charged to both.
+    buckets: [Bucket; 2],
+    pub dropped_count: u64,
+}
+
 impl<T> FairQueue<T> {
+    pub fn new(budget_rate: f64) -> Self {
+        let (sender_queues, usages, byte_count, max_rank, buckets, dropped_count) = Default::default();
+        Self { budget_rate, sender_queues, usages, byte_count, max_rank, buckets, dropped_count }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.sender_queues.is_empty()
     }
 
-    pub fn total_cost(&self) -> f64 {
-        self.total_cost
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
     }
 
-    /// Records a message that this node has taken in, on any route.
-    pub fn add_usage(&mut self, share: Share) {
-        self.usages[share.slot.sender] += share.cost;
+    pub fn clear_items(&mut self) {
+        (self.sender_queues, self.byte_count) = Default::default();
     }
 
-    pub fn add_refusal(&mut self, share: Share) {
-        self.usages[share.slot.sender] += share.cost * self.backlog_factor;
+    pub fn get_queued_cost(&self, sender: MemberId) -> f64 {
+        self.sender_queues.get(&sender).map_or(0.0, |queue| queue.cost)
     }
 
-    pub fn decay_usages(&mut self, now: Duration) {
-        if now >= self.decayed_at + USAGE_TIME_CONSTANT / 16 {
-            let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
-            let divisor = 1.0 + elapsed.div_duration_f64(USAGE_TIME_CONSTANT);
-            self.usages.values_mut().for_each(|usage| *usage = if *usage < 1.0 { 0.0 } else { *usage / divisor });
+    /// Returns the rank that the sender would have with `share` queued too.
+    pub fn get_rank(&self, now: Duration, Share { slot, cost, weight }: Share) -> f64 {
+        let queued_cost = self.get_queued_cost(slot.sender);
+        (self.usages[slot.sender].get_excess_cost(now, weight) + queued_cost + cost)
+            / (BASE_CREDIT + weight * CREDIT_SECONDS)
+    }
+
+    /// Returns whether the budget has room for a sender with `rank`.
+    fn is_within_budget(&self, now: Duration, rank: f64) -> bool {
+        let (index, share) = if rank < 1.0 { (0, CREDIT_SHARE) } else { (1, IDLE_SHARE) };
+        let level = { self.buckets[index] }.drain(now, self.budget_rate * share);
+        level < self.budget_rate * BURST_SECONDS * (1.0 - rank).max(MIN_BURST_SHARE)
+    }
+
+    /// Returns whether a message that bypasses the queue may be fetched now.
+    pub fn may_bypass(&self, now: Duration, share: Share) -> bool {
+        let rank = self.get_rank(now, share);
+        rank < 1.0 || self.is_within_budget(now, rank)
+    }
+
+    pub fn charge_share(&mut self, now: Duration, Share { slot, cost, weight }: Share) {
+        let excess_cost = self.usages[slot.sender].get_excess_cost(now, weight) + cost;
+        self.usages[slot.sender] = Usage { excess_cost, updated_at_seconds: now.as_secs_f64() };
+        for (bucket, share) in self.buckets.iter_mut().zip([CREDIT_SHARE, IDLE_SHARE]) {
+            bucket.drain(now, self.budget_rate * share);
+            bucket.add(cost, 2.0 * (self.budget_rate * BURST_SECONDS).max(cost));
         }
     }
 
-    fn get_rank(&self, first: Share, queued_cost: f64) -> Rank {
-        let waiting_cost = (queued_cost - first.cost).max(0.0);
-        let standing_cost = (waiting_cost - self.burst_cost).max(0.0);
-        let usage = self.usages[first.slot.sender] + waiting_cost + standing_cost * self.backlog_factor;
-        // A message within the credit precedes the first large one of any other sender.
-        let excess = (usage - first.credit).max(f64::from(u8::from(usage + first.cost > first.credit)));
-        let is_borrowing = standing_cost > 0.0 || excess > first.weight * USAGE_TIME_CONSTANT.as_secs_f64();
-        (is_borrowing, (excess / first.weight).to_bits())
+    /// Returns whether the queue would keep the item.
+    pub fn has_room(&self, now: Duration, share: Share) -> bool {
+        self.byte_count < MAX_QUEUED_BYTES || self.get_rank(now, share) < self.max_rank
     }
 
-    fn iter_ranks(&self) -> impl Iterator<Item = (Rank, MemberId)> + '_ {
-        self.sender_queues
-            .iter()
-            .map(|(&sender, sender_queue)| (self.get_rank(sender_queue.items[0].0, sender_queue.cost), sender))
+    pub fn push_item(&mut self, now: Duration, share: Share, byte_count: usize, item: T) {
+        let create_queue = || SenderQueue { entries: VecDeque::new(), cost: 0.0, paid_cost: 0.0, paid_at: now };
+        let queue = self.sender_queues.entry(share.slot.sender).or_insert_with(create_queue);
+        let byte_count = byte_count + 2 * size_of::<Entry<T>>();
+        let position = queue.entries.partition_point(|entry| entry.share.slot <= share.slot);
+        queue.entries.insert(position, Entry { share, byte_count, item });
+        (queue.cost, self.byte_count) = (queue.cost + share.cost, self.byte_count + byte_count);
     }
 
-    /// Returns whether a message outside the queue may use a bucket that is filled to the fraction `load` of its burst.
-    pub fn is_admitted_at(&self, share: Share, load: f64) -> bool {
-        self.usages[share.slot.sender] <= share.credit
-            || load < get_quota_left(self.get_rank(share, share.cost)).max(MIN_BURST_SHARE)
+    pub fn get_first_slot(&self, sender: MemberId) -> Option<Slot> {
+        Some(self.sender_queues.get(&sender)?.entries.front()?.share.slot)
     }
 
-    /// Returns whether [`Self::push`] would keep the item.
-    pub fn has_room(&self, share: Share, max_cost: f64) -> bool {
-        self.total_cost < max_cost || {
-            let sender_queue = self.sender_queues.get(&share.slot.sender);
-            let rank = self.get_rank(share, share.cost + sender_queue.map_or(0.0, |sender_queue| sender_queue.cost));
-            sender_queue.is_some_and(|sender_queue| share.slot < sender_queue.items[0].0.slot)
-                || self.iter_ranks().any(|(other, sender)| other > rank && sender != share.slot.sender)
-        }
+    /// Iterates over the queued items whose share has `slot`.
+    pub fn iter_items(&self, slot: Slot) -> impl Iterator<Item = &T> {
+        self.sender_queues.get(&slot.sender).into_iter().flat_map(move |SenderQueue { entries, .. }| {
+            let later = entries.range(entries.partition_point(|entry| entry.share.slot < slot)..);
+            later.take_while(move |entry| entry.share.slot == slot).map(|entry| &entry.item)
+        })
     }
 
-    /// Above `max_cost`, drops the items that would be served last. Returns their number.
-    pub fn push(&mut self, share: Share, item: T, max_cost: f64) -> u64 {
-        let mut dropped_count = 0;
-        while self.total_cost >= max_cost
-            && let Some((_, sender)) = self.iter_ranks().max()
-            && let Some((dropped, _)) = self.remove_item(sender, VecDeque::pop_back)
-        {
-            self.add_refusal(dropped);
-            dropped_count += 1;
-        }
-        let sender_queue =
-            self.sender_queues.entry(share.slot.sender).or_insert(SenderQueue { items: VecDeque::new(), cost: 0.0 });
-        sender_queue
-            .items
-            .insert(sender_queue.items.partition_point(|(other, _)| other.slot <= share.slot), (share, item));
-        (sender_queue.cost, self.total_cost) = (sender_queue.cost + share.cost, self.total_cost + share.cost);
-        dropped_count
-    }
-
-    /// Removes and returns a queued item of `slot`.
-    pub fn remove_slot(&mut self, slot: Slot) -> Option<T> {
-        let remove = |items: &mut VecDeque<(Share, T)>| {
-            items.remove(items.binary_search_by_key(&slot, |(share, _)| share.slot).ok()?)
-        };
-        Some(self.remove_item(slot.sender, remove)?.1)
-    }
-
-    pub fn contains_slot(&self, slot: Slot) -> bool {
-        self.sender_queues
-            .get(&slot.sender)
-            .is_some_and(|sender_queue| sender_queue.items.binary_search_by_key(&slot, |(share, _)| share.slot).is_ok())
-    }
-
-    fn remove_item(
-        &mut self,
-        sender: MemberId,
-        remove: impl Fn(&mut VecDeque<(Share, T)>) -> Option<(Share, T)>,
-    ) -> Option<(Share, T)> {
-        let sender_queue = self.sender_queues.get_mut(&sender)?;
-        let (share, item) = remove(&mut sender_queue.items)?;
-        sender_queue.cost -= share.cost;
-        if sender_queue.items.is_empty() {
+    fn remove_entry(&mut self, sender: MemberId, remove: fn(&mut VecDeque<Entry<T>>) -> Option<Entry<T>>) -> Entry<T> {
+        let queue = self.sender_queues.get_mut(&sender).expect("the sender has a queue");
+        let entry = remove(&mut queue.entries).expect("no queue is empty");
+        (queue.cost, self.byte_count) = (queue.cost - entry.share.cost, self.byte_count - entry.byte_count);
+        queue.paid_cost = (queue.paid_cost - entry.share.cost).max(0.0);
+        if queue.entries.is_empty() {
             self.sender_queues.remove(&sender);
+        } else if queue.entries.capacity() > 4 * queue.entries.len() {
+            queue.entries.shrink_to(2 * queue.entries.len());
         }
-        self.total_cost = if self.sender_queues.is_empty() { 0.0 } else { self.total_cost - share.cost };
-        Some((share, item))
+        entry
     }
 
-    /// Returns the next item that `rate` allows. Obsolete items are dropped without waiting for it. `uplink_load` is at
-    /// most 0 for an idle uplink, and 1 for a full one.
-    ///
-    /// The burst, the uplink's queue and the budget above [`IDLE_SHARE`] are open to a sender in proportion to what it
-    /// has left of its quota. If the heaviest sender could keep them exhausted, the others would wait at every hop.
-    pub fn pop(&mut self, now: Duration, rate: Rate, uplink_load: f64, is_obsolete: impl Fn(&T) -> bool) -> Option<T> {
-        let rates = [rate, Rate::new(rate.per_second * IDLE_SHARE, rate.burst)];
-        loop {
-            let (rank, sender) = self.iter_ranks().min()?;
-            let (share, item) = &self.sender_queues[&sender].items[0];
-            let is_obsolete = is_obsolete(item);
-            if !is_obsolete {
-                let quota_left = get_quota_left(rank);
-                let [load, idle_load] =
-                    [0, 1].map(|index| self.buckets[index].drain(now, rates[index].per_second) / rate.burst);
-                if load >= quota_left.max(MIN_BURST_SHARE)
-                    || uplink_load > quota_left
-                    || idle_load >= 1.0 + 2.0 * quota_left
-                {
-                    return None;
+    /// Passes every item whose turn has come to `outlet`.
+    pub fn poll_items(&mut self, now: Duration, outlet: &mut impl Outlet<T>) {
+        for queue in self.sender_queues.values_mut() {
+            let seconds = (now - std::mem::replace(&mut queue.paid_at, now)).as_secs_f64();
+            queue.paid_cost += queue.entries[0].share.weight * seconds;
+        }
+        let get_rank = |queue: &SenderQueue<T>| self.get_rank(now, Share { cost: 0.0, ..queue.entries[0].share });
+        let mut ranks = Vec::from_iter(self.sender_queues.iter().map(|(&sender, queue)| (get_rank(queue), sender)));
+        ranks.sort_by(|first, second| first.0.total_cmp(&second.0));
+        for &(rank, sender) in &ranks {
+            while let Some(queue) = self.sender_queues.get(&sender) {
+                let Entry { share, ref item, .. } = queue.entries[0];
+                let is_obsolete = outlet.is_obsolete(item);
+                let has_capacity =
+                    || outlet.get_uplink_load() <= (1.0 - rank).max(0.0) && self.is_within_budget(now, rank);
+                if !(is_obsolete || queue.paid_cost >= share.cost || has_capacity() || outlet.is_due(item)) {
+                    break;
                 }
-                self.buckets
-                    .iter_mut()
-                    .for_each(|bucket| bucket.add(share.cost, rate.burst + share.cost.max(rate.burst)));
+                let Entry { item, .. } = self.remove_entry(sender, VecDeque::pop_front);
+                self.charge_share(now, share);
+                if !is_obsolete {
+                    outlet.send_item(item);
+                }
             }
-            let (_, item) = self.remove_item(sender, VecDeque::pop_front)?;
-            if !is_obsolete {
-                return Some(item);
+        }
+        self.max_rank = ranks.last().map_or(0.0, |&(rank, _)| rank);
+        // A queue that is just full keeps its items, or new ones would replace them at the cost of a signature check each.
+        for &(_, sender) in ranks.iter().rev() {
+            while self.byte_count > MAX_QUEUED_BYTES + MAX_QUEUED_BYTES / 8 && self.sender_queues.contains_key(&sender)
+            {
+                self.remove_entry(sender, VecDeque::pop_back);
+                self.dropped_count += 1;
             }
         }
     }
@@ -206,54 +228,84 @@ mod tests {
     use super::*;
     use crate::test_support::create_slot;
 
-    fn create_share(sender: u16, index: u32, cost: f64, weight: f64) -> Share {
-        Share { slot: create_slot(sender, 1, index), cost, weight, credit: 200.0 }
-    }
+    const BUDGET_RATE: f64 = 10e6;
+    const STEP: Duration = Duration::from_millis(20);
 
-    #[test]
-    fn credit_goes_first_and_a_flood_after_a_busy_hub_and_a_large_message() {
-        let [hub, large, small] = [(1, 100.0, 50.0), (2, 9000.0, 1.0), (3, 100.0, 1.0)]
-            .map(|(sender, cost, weight)| create_share(sender, 0, cost, weight));
-        let mut queue = FairQueue::default();
-        (0..100).for_each(|_| queue.add_usage(hub));
-        for share in (0..10).rev().map(|index| create_share(0, index, 100.0, 1.0)).chain([hub, large, small]) {
-            assert_eq!(queue.push(share, (share.slot.sender.0, share.slot.index()), f64::INFINITY), 0);
+    /// The uplink load, and the senders of the items that have left.
+    struct Recorder(f64, Vec<u16>);
+
+    impl Outlet<u16> for Recorder {
+        fn get_uplink_load(&self) -> f64 {
+            self.0
         }
-        let served = std::iter::from_fn(|| queue.pop(Duration::ZERO, Rate::new(1.0, 1e6), 0.0, |_| false));
-        assert_eq!(served.take(5).collect::<Vec<_>>(), [(3, 0), (2, 0), (1, 0), (0, 0), (0, 1)]);
+
+        fn is_obsolete(&self, _: &u16) -> bool {
+            false
+        }
+
+        fn is_due(&self, _: &u16) -> bool {
+            false
+        }
+
+        fn send_item(&mut self, sender: u16) {
+            self.1.push(sender);
+        }
     }
 
-    #[test]
-    fn sender_near_its_quota_leaves_the_burst_and_the_uplink_queue_to_others() {
-        let (mut queue, rate) = (FairQueue::default(), Rate::new(1.0, 2000.0));
-        let count_served = |queue: &mut FairQueue<()>, uplink_load| {
-            std::iter::from_fn(|| queue.pop(Duration::ZERO, rate, uplink_load, |_| false)).count()
-        };
-        (0..100).for_each(|index| _ = queue.push(create_share(0, index, 100.0, 3500.0), (), f64::INFINITY));
-        assert_eq!([0.5, 0.0].map(|uplink_load| count_served(&mut queue, uplink_load)), [0, 5]);
-        (0..100).for_each(|index| _ = queue.push(create_share(1, index, 100.0, 1e6), (), f64::INFINITY));
-        assert_eq!([1.1, 0.5].map(|uplink_load| count_served(&mut queue, uplink_load)), [0, 15]);
+    fn create_share(sender: u16, cost: f64, weight: f64) -> Share {
+        Share { slot: create_slot(sender, 1, 0), cost, weight }
     }
 
-    #[test]
-    fn borrower_gets_only_the_idle_share() {
-        for (weight, expected_count) in [(1.0, 95), (1e6, 100)] {
-            let mut queue = FairQueue::default();
-            for index in 0..200 {
-                queue.push(create_share(0, index, 100.0, weight), (), f64::INFINITY);
+    /// Offers `(rate, weight)` per sender for 20 s, in items of 10 kB. Returns the rates that have left, in 100 kB/s.
+    fn measure_rates<const COUNT: usize>(senders: [(f64, f64); COUNT], uplink_load: f64) -> [usize; COUNT] {
+        let (mut queue, mut recorder) = (FairQueue::new(BUDGET_RATE), Recorder(uplink_load, Vec::new()));
+        for now in (0..1000).map(|step| STEP * step) {
+            for (sender, (rate, weight)) in (0..).zip(senders) {
+                (0..(rate / 50.0 / 1e4) as usize)
+                    .for_each(|_| queue.push_item(now, create_share(sender, 1e4, weight), 0, sender));
             }
-            let served = (0..1000)
-                .filter_map(|ms| queue.pop(Duration::from_millis(ms), Rate::new(10_000.0, 20.0), 0.0, |_| false));
-            assert!(served.count().abs_diff(expected_count) <= 1);
+            queue.poll_items(now, &mut recorder);
         }
+        std::array::from_fn(|sender| {
+            (recorder.1.iter().filter(|&&item| usize::from(item) == sender).count() + 100) / 200
+        })
+    }
+
+    #[test]
+    fn borrower_gets_what_is_idle() {
+        assert_eq!(measure_rates([(6e6, 8e6), (30e6, 1e5)], 0.0), [60, 35]);
+    }
+
+    #[test]
+    fn flood_gets_its_reserved_rate_and_delays_no_sender_slightly_above_its_own() {
+        // The flood also gets its credit, once.
+        assert_eq!(measure_rates([(8.5e6, 8e6), (30e6, 2e6)], 0.0), [85, 21]);
+    }
+
+    #[test]
+    fn full_uplink_leaves_only_the_reserved_rates() {
+        assert_eq!(measure_rates([(8e6, 5e6), (30e6, 2e6)], 1.1), [50, 20]);
+    }
+
+    #[test]
+    fn small_item_precedes_a_hub_a_large_item_and_a_flood() {
+        let (mut queue, mut recorder) = (FairQueue::new(BUDGET_RATE), Recorder(0.0, Vec::new()));
+        let shares = [(0, 4e5, 1e3), (1, 65e3, 1e3), (2, 65e3, 1e6), (3, 1e3, 1e3)];
+        for (sender, cost, weight) in shares {
+            queue.push_item(Duration::ZERO, create_share(sender, cost, weight), 0, sender);
+        }
+        queue.poll_items(Duration::ZERO, &mut recorder);
+        assert_eq!(recorder.1, [3, 2, 1, 0]);
     }
 
     #[test]
     fn full_queue_takes_a_light_sender_and_refuses_the_heavy_one() {
         let (mut queue, heavy, light) =
-            (FairQueue::default(), create_share(0, 0, 100.0, 1.0), create_share(1, 0, 100.0, 1.0));
-        (0..10).for_each(|_| assert_eq!(queue.push(heavy, (), 1000.0), 0));
-        assert!(!queue.has_room(heavy, 1000.0) && queue.has_room(light, 1000.0));
-        assert_eq!((queue.push(light, (), 1000.0), queue.total_cost()), (1, 1000.0));
+            (FairQueue::new(BUDGET_RATE), create_share(0, 1e4, 1.0), create_share(1, 1e4, 1.0));
+        (0..40).for_each(|_| queue.push_item(Duration::ZERO, heavy, 1 << 20, 0));
+        queue.poll_items(Duration::ZERO, &mut Recorder(2.0, Vec::new()));
+        assert_eq!((queue.byte_count() >> 20, queue.dropped_count), (17, 23));
+        queue.poll_items(Duration::ZERO, &mut Recorder(2.0, Vec::new()));
+        assert!(!queue.has_room(Duration::ZERO, heavy) && queue.has_room(Duration::ZERO, light));
     }
 }

@@ -8,9 +8,6 @@ use crate::member_table::MemberTable;
 use crate::roster::{Quota, Roster};
 use crate::types::{MemberId, Slot};
 
-const MAX_CREDIT: f64 = (128 << 10) as f64;
-/// All credits together are at most this time of the budget, so a coalition's credits delay others by a fifth of it.
-const TOTAL_CREDIT_SECONDS: f64 = 4.0;
 /// A sender can use idle capacity up to this time of its quota.
 const BORROWING_SECONDS: f64 = 86_400.0;
 
@@ -30,8 +27,7 @@ impl Share {
     pub fn new(limits: &Limits, roster: &Roster, slot: Slot, size: usize) -> Self {
         let sender = roster.members.get(slot.sender.index());
         let weight = sender.map_or(0, |sender| limits.reservations.get_rate(sender)).max(1) as f64;
-        let credit = MAX_CREDIT.min(limits.budget_rate * TOTAL_CREDIT_SECONDS / limits.member_count as f64);
-        Self { slot, cost: limits.get_cost(size), weight, credit }
+        Self { slot, cost: limits.get_cost(size), weight }
     }
 }
 

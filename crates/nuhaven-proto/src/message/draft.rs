@@ -38,7 +38,6 @@ pub struct Draft {
     pub prev: Option<MessageRef>,
     pub prior: Prior,
     pub timestamp_micros: u64,
-    pub route_hint: u16,
     pub request_digest: RequestDigest,
     pub content: Content,
 }
@@ -62,7 +61,7 @@ impl Draft {
         buffer.put_u32_le(payload.len() as u32);
         buffer.put_slice(blake3::hash(payload).as_bytes());
         buffer.put_slice(&[self.prev.is_some().into(), links.len() as u8, content_type.len() as u8, prior_kind]);
-        buffer.put_u16_le(self.route_hint);
+        buffer.put_u16_le(0);
         buffer.put_u16_le(attributes.as_bytes().len() as u16);
         buffer.put_slice(&self.request_digest);
         references.for_each(|&reference| write_reference(&mut buffer, reference));

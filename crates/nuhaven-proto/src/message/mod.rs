@@ -13,7 +13,7 @@
 //! | 115 | 4 + 32 | payload size, BLAKE3 payload hash |
 //! | 151 | 1 + 1 + 1 | prev count (0 or 1), link count, content type size |
 //! | 154 | 1 | prior: 0 if it equals prev, 1 if there is none, 2 if a reference follows the links |
-//! | 155 | 2 | route, a hint that only the payload layer reads |
+//! | 155 | 2 | unused; release 0.7.0 wrote a hint for its relay trees |
 //! | 157 | 2 | size of the attributes |
 //! | 159 | 16 | request digest |
 //! | 175 | 42 each | prev, links, prior |
@@ -53,6 +53,7 @@ use crate::types::{FederationId, KeyHash, MemberId, MessageId, MessageRef, Seq, 
 pub const MAX_PAYLOAD_SIZE: usize = 65_536;
 pub const MAX_LINK_COUNT: usize = 64;
 pub const MAX_CONTENT_TYPE_SIZE: usize = 255;
+pub const MIN_MESSAGE_SIZE: usize = FORMAT_1_FIXED_SIZE;
 /// Upper bound of an encoded message.
 pub const MAX_MESSAGE_SIZE: usize = ENVELOPE_SIZE
     + FIXED_SIZE
@@ -78,7 +79,6 @@ const PAYLOAD_HASH_OFFSET: usize = 119;
 const COUNTS_OFFSET: usize = 151;
 const FORMAT_1_FIXED_SIZE: usize = 154;
 const PRIOR_KIND_OFFSET: usize = 154;
-const ROUTE_OFFSET: usize = 155;
 const ATTRIBUTES_SIZE_OFFSET: usize = 157;
 const REQUEST_DIGEST_OFFSET: usize = 159;
 const FIXED_SIZE: usize = 175;
@@ -257,11 +257,6 @@ impl Header {
         } else {
             read_array(self.get_original().0, REQUEST_DIGEST_OFFSET)
         }
-    }
-
-    /// Selects the first route of the payload.
-    pub fn route_hint(&self) -> u16 {
-        self.get_original().read_extension(ROUTE_OFFSET).map_or(0, u16::from_le_bytes)
     }
 
     pub fn payload_size(&self) -> usize {
@@ -465,6 +460,12 @@ impl Message {
     /// The whole encoding, as it is sent and stored.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
+    }
+
+    /// A copy that keeps no larger allocation alive.
+    pub fn to_detached(&self) -> Self {
+        let bytes = Bytes::copy_from_slice(&self.bytes);
+        Self { header: Header { bytes: bytes.slice(..self.header.bytes.len()), id: self.header.id }, bytes }
     }
 
     pub fn payload(&self) -> Bytes {

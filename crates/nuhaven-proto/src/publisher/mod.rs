@@ -75,7 +75,6 @@ pub struct Context<'a> {
     pub stability: &'a mut Stability,
     pub log: &'a mut Log,
     pub rng: &'a mut ChaCha12Rng,
-    pub choose_route: &'a dyn Fn(&mut ChaCha12Rng) -> u16,
     /// Returns whether a carrier of the current roster version may keep the `seq` of an original of the given version.
     pub can_keep_seq: &'a dyn Fn(u16) -> bool,
     pub echo_window: Window,

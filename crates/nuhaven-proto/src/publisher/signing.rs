@@ -159,7 +159,6 @@ impl Publisher {
             prev,
             prior: if is_prior_prev { Prior::Prev } else { Prior::Other(prior) },
             timestamp_micros: request.timestamp_micros,
-            route_hint: (context.choose_route)(context.rng),
             request_digest: request.digest,
             content: Content { links, content_type, key_hash: request.key_hash, payload, attributes },
         };

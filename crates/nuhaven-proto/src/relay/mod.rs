@@ -1,465 +1,558 @@
-//! Pushes messages along the relay trees. Safety never depends on this layer.
+//! Spreads messages as erasure-coded shards. Safety never depends on this layer.
+//!
+//! A sender encodes a *unit* of messages into one shard per stripe, and offers each to two *roots* in that stripe. They pass
+//! it on to the whole stripe, and every member relays it to its partners in the other stripes. About two thirds of the
+//! shards yield the unit, so a dropped one costs no timeout.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `topology` | Stripes, routes and candidates |
-//! | `injector` | The routes of this node's own messages |
-//! | `parents`, `children` | This node's position in the trees |
+//! | `topology` | Stripes, partners and roots |
+//! | `code`, `unit` | The erasure code, and what a sender signs |
+//! | `assembly`, `contributions` | Decodes and repairs units; tracks which partners relay |
+//! | `partners` | Sends shards, and sheds them on a full uplink |
+//! | `injector` | Sends this node's own messages again |
 
-mod children;
+mod assembly;
+pub mod code;
+mod contributions;
 mod injector;
-mod parents;
+mod partners;
 pub mod topology;
+pub mod unit;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use assembly::DecodedUnit;
+use assembly::{Assembly, Event, Layout};
 use bytes::Bytes;
-use children::Children;
-use injector::Injector;
-pub use injector::Spread;
-use parents::Parents;
-use rand_chacha::ChaCha12Rng;
-use topology::{Role, Route, Topology};
+pub use injector::{Injector, Spread};
+use partners::{PAUSE_TIME, Partners, Uplink};
+use topology::Topology;
+use unit::{Description, Unit};
 
 use crate::config::Limits;
-use crate::flow::{Bucket, FairQueue, Rate, Share, Timer};
+use crate::flow::{Bucket, FairQueue, Outlet, Rate, Share, Timer};
+use crate::keys::NodeKey;
 use crate::member_table::MemberTable;
-use crate::message::MAX_MESSAGE_SIZE;
+use crate::message::Message;
 use crate::payloads::Arrival;
 use crate::roster::Roster;
-use crate::types::{Class, MemberId, MessageId, MessageRef, SendQueues, Slot, Transmit};
-use crate::wire::{Packet, RoutedMessage};
+use crate::types::{Class, FederationId, MemberId, SendQueues, Slot, Transmit};
+use crate::wire::{Descriptor, MAX_STRIPE_COUNT, MIN_DATA_SHARD_COUNT, Offer, ShardEntries, ShardEntry, UnitKey};
 
-/// In seconds of a stripe's share of the budget: the burst that it forwards at once, the length of its queue, and the
-/// transport's queue above which a child is skipped. With a larger burst, relays with few children run so far ahead of
-/// the others that the latter's children start to pull.
-const BURST_SECONDS: f64 = 0.2;
-const QUEUE_SECONDS: f64 = 3.0;
-const CHILD_QUEUE_SECONDS: f64 = 0.8;
-/// A parent may push this multiple of its stripe's share.
-const INTAKE_FACTOR: f64 = 1.5;
-/// Messages wait in fair order, not in the transport, while the uplink is this far behind, beyond two batches.
-const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(80);
-const INJECTION_TIME_CONSTANT: Duration = Duration::from_secs(1);
-const FORWARD_MEMORY: Duration = Duration::from_secs(5);
+/// In a network with one member per stripe, a sender saves a hop by pushing to everybody. That may use this share of its
+/// uplink, up to [`MAX_DIRECT_RATE`].
+const DIRECT_UPLINK_SHARE: f64 = 0.02;
+const MAX_DIRECT_RATE: f64 = 500_000.0;
+const DIRECT_BURST_SECONDS: f64 = 2.0;
+/// In time of the whole budget.
+const MAX_OWN_QUEUE_SECONDS: f64 = 0.2;
+/// The undecoded shards of all stripes may take this time of the budget, and at least [`MIN_HELD_BYTES`].
+const HELD_SECONDS: f64 = 3.0;
+const MIN_HELD_BYTES: usize = 32 << 20;
 
-/// A message and its [`crate::wire::Reroute::nonce`].
-type Attempt = (MessageId, Option<u32>);
-
-struct Forward {
-    slot: Slot,
-    bytes: Bytes,
-    route: Route,
-    to_roots: bool,
-    to_children: bool,
-    /// This node takes the message in only at its turn, so that pulls cannot spread what exceeds the budget.
-    arrival: Option<Arrival>,
+/// An offer that this node may relay once its signature is verified.
+pub struct CheckedOffer {
+    pub key: UnitKey,
+    pub description: Description,
+    shard: Bytes,
+    /// The encoded offer, if this node is one of its roots.
+    root_packet: Option<Bytes>,
 }
 
-/// What this node does with a pushed copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PushAction {
-    /// The peer may not send it.
-    Refuse,
-    Receive,
-    Forward,
-    /// The first copy is queued or forwarded.
-    Ignore,
+enum Item {
+    Shard {
+        key: UnitKey,
+        last: Slot,
+        nonce: u16,
+        shard: Bytes,
+        root_packet: Option<Bytes>,
+    },
+    /// A message that was pushed whole. This node takes it in only at its turn, so that pulls cannot spread what exceeds the
+    /// budget. An own one has no arrival, and only shows how long the others queue it.
+    Push(Slot, Option<Box<Arrival>>),
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Default)]
+pub struct RelayCounters {
+    pub decoded_units: u64,
+    pub corrupt_units: u64,
+    pub regenerated_shards: u64,
+    pub requested_shards: u64,
+    pub skipped_pushes: u64,
 }
 
 pub struct Relay {
     member_id: MemberId,
-    topology: Topology,
+    federation: FederationId,
+    roster_version: u16,
     limits: Limits,
-    parents: Parents,
-    children: Children,
-    injector: Injector,
-    queue: FairQueue<Forward>,
-    /// For each recent attempt, whether it went to the other roots too.
-    forwarded: [BTreeMap<Attempt, bool>; 2],
-    memory_timer: Timer,
-    /// The upload for this node's own messages, decaying over [`INJECTION_TIME_CONSTANT`].
-    injected_bytes: f64,
-    maintained_at: Duration,
-    intake_buckets: MemberTable<Bucket>,
-    /// Every new message that is not history, in all stripes and however it has arrived.
-    budget_bucket: Bucket,
-    accepts_children: bool,
-    /// Control packets to send.
-    pub packets: Vec<(MemberId, Packet)>,
-    pub skipped_push_count: u64,
+    topology: Topology,
+    partners: Partners,
+    assembly: Assembly,
+    queue: FairQueue<Item>,
+    pub injector: Injector,
+    /// Of the units that this node sends.
+    data_shard_count: u8,
+    /// The members that state that they relay nothing.
+    leaves: MemberTable<bool>,
+    direct_bucket: Bucket,
+    /// The position in the topology's members at which the last push has ended.
+    push_position: usize,
+    pause_timer: Timer,
+    has_new_items: bool,
+    /// A node that has fallen behind relays nothing.
+    pub is_behind: bool,
+    counters: RelayCounters,
 }
 
 impl Relay {
     pub fn new(member_id: MemberId, roster: &Roster, limits: Limits) -> Self {
         let topology = Topology::new(roster);
+        let (stripe_count, own_stripe) = (topology.stripe_count(), topology.get_stripe(member_id).unwrap_or(0));
+        let max_held_bytes = MIN_HELD_BYTES.max((limits.budget_rate * HELD_SECONDS) as usize) / stripe_count;
         Self {
             member_id,
-            parents: Parents::new(member_id, &topology),
-            topology,
+            federation: roster.federation,
+            roster_version: roster.version,
             limits,
-            children: Children::default(),
-            injector: Injector::new(member_id),
-            queue: FairQueue::default(),
-            forwarded: Default::default(),
-            injected_bytes: 0.0,
-            maintained_at: Duration::ZERO,
-            memory_timer: Timer::default(),
-            intake_buckets: MemberTable::default(),
-            budget_bucket: Bucket::default(),
-            accepts_children: limits.is_relay,
-            packets: Vec::new(),
-            skipped_push_count: 0,
+            partners: Partners::new(member_id, roster.version, &topology),
+            assembly: Assembly::new(Layout { federation: roster.federation, own_stripe, stripe_count, max_held_bytes }),
+            queue: FairQueue::new(limits.budget_rate),
+            injector: Injector::default(),
+            data_shard_count: topology.compute_data_shard_count(1.0),
+            topology,
+            leaves: MemberTable::default(),
+            direct_bucket: Bucket::default(),
+            push_position: 0,
+            pause_timer: Timer::default(),
+            has_new_items: false,
+            is_behind: false,
+            counters: RelayCounters::default(),
         }
     }
 
+    /// Drops the units in transit, which can get no echo under the new roster. Usage lasts while the budget does, since that
+    /// defines the unit of costs.
     pub fn set_roster(&mut self, roster: &Roster, limits: Limits) {
-        (self.topology, self.limits) = (Topology::new(roster), limits);
-        self.parents.remove_parents(|member| roster.get_active(member).is_none());
-        self.parents.set_topology(&self.topology);
-        self.children.set_topology(&self.topology, self.member_id);
-    }
-
-    /// Forgets all costs, whose unit depends on the budget. The senders of the queued messages send them again.
-    pub fn handle_budget_change(&mut self) {
-        (self.queue, self.intake_buckets, self.budget_bucket) = Default::default();
+        let counters = self.get_counters();
+        let previous = std::mem::replace(self, Self::new(self.member_id, roster, limits));
+        if previous.limits.has_same_budget(&limits) {
+            self.queue = previous.queue;
+            self.queue.clear_items();
+        }
+        self.queue.dropped_count = 0;
+        (self.injector, self.leaves, self.direct_bucket) = (previous.injector, previous.leaves, previous.direct_bucket);
+        (self.assembly.repair_delay, self.counters) = (previous.assembly.repair_delay, counters);
     }
 
     pub fn clear_queue(&mut self) {
-        self.queue = FairQueue::default();
+        self.queue.clear_items();
     }
 
-    pub fn is_parent(&self, member: MemberId) -> bool {
-        self.parents.iter_members().any(|parent| parent == member)
+    pub fn is_relay(&self) -> bool {
+        self.limits.is_relay && !self.is_behind
     }
 
-    pub fn is_child(&self, member: MemberId) -> bool {
-        self.children.contains(member)
+    pub fn is_source(&self, member: MemberId) -> bool {
+        self.partners.find_source_stripe(member).is_some()
     }
 
-    pub fn parent_change_count(&self) -> u64 {
-        self.parents.change_count
+    pub fn is_recipient(&self, member: MemberId) -> bool {
+        self.is_relay() && self.partners.is_recipient(member)
     }
 
-    pub fn queued_bytes(&self) -> usize {
-        self.queue.total_cost() as usize
+    pub fn get_source(&self, stripe: usize) -> MemberId {
+        self.partners.sources().get(stripe).copied().unwrap_or(self.member_id)
     }
 
-    pub fn has_queued_pushes(&self) -> bool {
-        !self.queue.is_empty()
+    /// Lists the members that this node gets shards and offers from.
+    pub fn list_neighbors(&self) -> Vec<MemberId> {
+        let own_stripe = self.topology.get_stripe(self.member_id).into_iter();
+        let mates = own_stripe.flat_map(|stripe| self.topology.iter_stripe(stripe));
+        self.partners.sources().iter().copied().chain(mates).collect()
     }
 
-    pub fn has_injections(&self) -> bool {
-        !self.injector.is_idle()
+    pub fn get_counters(&self) -> RelayCounters {
+        let skipped_pushes = self.counters.skipped_pushes + self.partners.skipped_count + self.queue.dropped_count;
+        RelayCounters { skipped_pushes, ..self.counters }
     }
 
-    /// The members that this node usually hands its messages to.
-    pub fn list_usual_roots(&self) -> Vec<MemberId> {
-        let routes =
-            (0..self.topology.stripe_count()).map(|stripe| self.injector.get_usual_route(&self.topology, stripe));
-        routes
-            .flat_map(|route| self.topology.get_roots(route))
-            .copied()
-            .filter(|&root| root != self.member_id)
-            .collect()
+    pub fn held_bytes(&self) -> usize {
+        self.queue.byte_count() + self.assembly.held_bytes()
     }
 
-    /// Returns `seconds` of a stripe's share of the budget, or four maximal messages if that is more.
-    fn get_stripe_bytes(&self, seconds: f64) -> f64 {
-        (self.get_stripe_rate() * seconds).max(4.0 * MAX_MESSAGE_SIZE as f64)
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
     }
 
-    fn get_stripe_rate(&self) -> f64 {
-        self.limits.budget_rate / self.topology.stripe_count() as f64
+    /// Returns when a batch has work here. What waits in the queue is left to the maintenance.
+    pub fn get_due_time(&self) -> Option<Duration> {
+        if self.has_new_items { Some(Duration::ZERO) } else { self.assembly.get_due_time() }
     }
 
-    fn get_route(&self, routed: &RoutedMessage) -> Route {
-        match &routed.reroute {
-            Some(reroute) => usize::from(reroute.route) % self.topology.route_count(),
-            None => self.topology.get_message_route(routed.message.header()),
-        }
+    /// Returns the first slot of this node that waits in its own queue.
+    pub fn get_first_queued_slot(&self) -> Option<Slot> {
+        self.queue.get_first_slot(self.member_id)
     }
 
-    /// Returns whether the copy still has to go to the other roots, and to the children.
-    fn find_recipients(&self, class: Class, routed: &RoutedMessage) -> (bool, bool) {
-        let (attempt, role) = (get_attempt(routed), self.topology.get_role(self.member_id, self.get_route(routed)));
-        let went_to_roots = self.forwarded.iter().find_map(|forwarded| forwarded.get(&attempt)).copied();
-        let to_roots =
-            class == Class::Inject && role == Role::Root && self.limits.is_relay && went_to_roots != Some(true);
-        (to_roots, role != Role::Leaf && went_to_roots.is_none())
+    /// Returns whether this node's own queue has room for more of its messages. They wait better on its disk than at every relay.
+    pub fn may_inject(&self) -> bool {
+        self.queue.get_queued_cost(self.member_id) < self.limits.budget_rate * MAX_OWN_QUEUE_SECONDS
     }
 
-    /// Classifies a pushed or injected copy before it is verified.
-    pub fn classify_push(&mut self, now: Duration, peer: MemberId, class: Class, routed: &RoutedMessage) -> PushAction {
-        let (slot, route) = (routed.message.header().slot(), self.get_route(routed));
-        let role = self.topology.get_role(self.member_id, route);
-        let is_authorized = match role {
-            Role::Root => peer == slot.sender || (class == Class::Push && self.topology.get_home_route(peer) == route),
-            _ => class == Class::Push && self.parents.accept_push(now, &self.topology, peer, &mut self.packets),
-        };
-        if !is_authorized {
-            return PushAction::Refuse;
-        }
-        if slot.sender == self.member_id {
-            self.injector.record_return(now, &self.topology, slot.seq, route);
-        }
-        if role == Role::Leaf {
-            let rate = Rate::new(self.get_stripe_rate() * INTAKE_FACTOR, self.get_stripe_bytes(QUEUE_SECONDS));
-            let cost = self.limits.get_cost(routed.message.bytes().len());
-            return if self.intake_buckets[peer].try_take(now, rate, cost) {
-                PushAction::Receive
-            } else {
-                PushAction::Refuse
-            };
-        }
-        if self.find_recipients(class, routed) == (false, false) { PushAction::Ignore } else { PushAction::Forward }
+    /// Returns whether a unit with the message in `slot` is about to be decoded.
+    pub fn is_arriving(&self, slot: Slot) -> bool {
+        self.assembly.is_arriving(slot)
     }
 
-    pub fn is_relay_of(&self, routed: &RoutedMessage) -> bool {
-        self.topology.get_role(self.member_id, self.get_route(routed)) != Role::Leaf
-    }
-
-    /// If false, the message waits on its sender's disk. It is unverified, so only its sender can be charged for it.
-    pub fn try_admit(&mut self, peer: MemberId, share: Share) -> bool {
-        let has_room = self.queue.has_room(share, self.get_stripe_bytes(QUEUE_SECONDS));
-        if !has_room && peer == share.slot.sender {
-            self.queue.add_refusal(share);
-        }
-        has_room
-    }
-
-    pub fn add_usage(&mut self, share: Share) {
-        self.queue.add_usage(share);
-    }
-
-    pub fn charge_budget(&mut self, now: Duration, share: Share) {
-        self.budget_bucket.drain(now, self.limits.budget_rate);
-        self.budget_bucket.add(share.cost, 2.0 * self.get_total_queue_bytes());
-    }
-
-    /// Returns whether the budget has room to pull an uncommitted message. As in the queues, the room is open to a sender
-    /// in proportion to what it has left of its quota, and one within its credit passes any flood.
+    /// Returns whether the budget has room to pull an uncommitted message.
     pub fn may_pull(&self, now: Duration, share: Share) -> bool {
-        let level = { self.budget_bucket }.drain(now, self.limits.budget_rate);
-        self.queue.is_admitted_at(share, level / self.get_total_queue_bytes())
+        self.queue.may_bypass(now, share)
     }
 
-    fn get_total_queue_bytes(&self) -> f64 {
-        self.get_stripe_bytes(QUEUE_SECONDS * self.topology.stripe_count() as f64)
+    pub fn charge_pull(&mut self, now: Duration, share: Share) {
+        self.queue.charge_share(now, share);
     }
 
-    /// Returns whether this node has queued or forwarded the attempt.
-    pub fn has_copy(&self, routed: &RoutedMessage) -> bool {
-        self.forwarded.iter().any(|forwarded| forwarded.contains_key(&get_attempt(routed)))
+    pub fn has_room(&self, now: Duration, share: Share) -> bool {
+        self.queue.has_room(now, share)
     }
 
-    /// Scores the parents by a copy of another member's message.
-    pub fn record_copy(&mut self, now: Duration, peer: MemberId, class: Class, routed: &RoutedMessage, is_first: bool) {
-        let (MessageRef { slot, id }, route) = (routed.message.header().reference(), self.get_route(routed));
-        let pusher = (class != Class::Pull).then_some(peer);
-        if is_first {
-            self.parents.record_first_copy(now, &self.topology, route, slot.sender, id, pusher);
-            pusher.into_iter().for_each(|_| self.injector.record_push(route));
-        } else if let Some(pusher) = pusher {
-            self.parents.record_second_copy(&self.topology, route, id, pusher);
+    /// A unit with fewer data shards than this node would choose takes more of every link, and costs as much more.
+    pub fn get_unit_share(&self, roster: &Roster, descriptor: &Descriptor) -> Share {
+        let size =
+            usize::from(descriptor.shard_size) * usize::from(descriptor.data_shard_count.max(self.data_shard_count));
+        let share = Share::new(&self.limits, roster, descriptor.first, size);
+        Share { cost: share.cost.max(self.limits.get_cost(0) * f64::from(descriptor.message_count)), ..share }
+    }
+
+    /// A lower count would let a few partners bypass the fair queues of all others.
+    fn is_code_accepted(&self, data_shard_count: u8) -> bool {
+        2 * data_shard_count >= self.data_shard_count
+    }
+
+    /// Returns the offer with the hash that its sender must have signed, unless `peer` may not send it or it is a further copy.
+    pub fn check_offer(&self, peer: MemberId, offer: Offer, packet: Bytes) -> Option<(CheckedOffer, [u8; 32])> {
+        let (stripe, Descriptor { first, data_shard_count, .. }) = (Some(offer.stripe.into()), offer.descriptor);
+        let is_from_sender = peer == first.sender;
+        if stripe != self.topology.get_stripe(self.member_id)
+            || !(is_from_sender || self.topology.get_stripe(peer) == stripe)
+            || !self.is_code_accepted(data_shard_count)
+            || self.is_slot_queued(first)
+        {
+            return None;
         }
+        let description = Description::from_offer(&offer);
+        let (signed_hash, key) = description.compute_identity(self.federation);
+        let roots = self.topology.get_roots(offer.descriptor.nonce, offer.stripe.into());
+        // A root passes on any copy, or the other root could stop it by sending to it alone.
+        let root_packet = roots.contains(&self.member_id).then_some(packet);
+        ((is_from_sender || roots.contains(&peer)) && !self.assembly.is_described(key))
+            .then_some((CheckedOffer { key, description, shard: offer.shard, root_packet }, signed_hash))
     }
 
-    /// Returns whether a verified [`crate::wire::Reroute`] of this message could withdraw a queued copy.
-    pub fn may_withdraw(&self, routed: &RoutedMessage) -> bool {
-        routed.reroute.is_some() && self.queue.contains_slot(routed.message.header().slot())
+    /// While the first attempt is queued, a retry would only take a second turn.
+    fn is_slot_queued(&self, first: Slot) -> bool {
+        self.queue.iter_items(first).any(|item| matches!(item, Item::Shard { .. }))
     }
 
-    /// Returns whether a rerouted copy's slot is queued, unless the copy adds the other roots to the same attempt.
-    pub fn is_redundant_reroute(&self, class: Class, routed: &RoutedMessage) -> bool {
-        self.may_withdraw(routed) && self.find_recipients(class, routed) != (true, false)
-    }
-
-    /// Drops the queued copy of a message that its sender has moved to another stripe.
-    pub fn withdraw_message(&mut self, slot: Slot) {
-        self.queue.remove_slot(slot);
-    }
-
-    /// Queues a message that this node holds.
-    pub fn forward_message(&mut self, class: Class, routed: &RoutedMessage, share: Share) {
-        self.queue_copy(class, routed, share, None);
-    }
-
-    /// Queues a verified copy. [`Self::poll_pushes`] returns it when it is forwarded.
-    pub fn forward_arrival(&mut self, arrival: Arrival, share: Share) {
-        self.queue_copy(arrival.class, &arrival.routed.clone(), share, Some(arrival));
-    }
-
-    fn queue_copy(&mut self, class: Class, routed: &RoutedMessage, share: Share, arrival: Option<Arrival>) {
-        self.queue.burst_cost = self.get_stripe_bytes(BURST_SECONDS) / 2.0;
-        self.queue.backlog_factor = self.topology.stripe_count() as f64;
-        let (attempt, (to_roots, to_children)) = (get_attempt(routed), self.find_recipients(class, routed));
-        if to_roots || to_children {
-            self.forwarded[0].insert(attempt, to_roots);
-            let to_children =
-                self.queue.remove_slot(share.slot).is_some_and(|queued| queued.to_children) || to_children;
-            let forward = Forward {
-                slot: share.slot,
-                bytes: routed.encode(),
-                route: self.get_route(routed),
-                to_roots,
-                to_children,
-                arrival,
-            };
-            self.skipped_push_count += self.queue.push(share, forward, self.get_stripe_bytes(QUEUE_SECONDS));
+    /// Queues the shard of a verified offer. A root passes the offer on at once, so that the whole stripe queues it alike,
+    /// unless its uplink has no room for this sender. Returns false for a further copy.
+    pub fn accept_offer(
+        &mut self,
+        now: Duration,
+        CheckedOffer { key, description, shard, mut root_packet }: CheckedOffer,
+        share: Share,
+        queues: &dyn SendQueues,
+        transmits: &mut Vec<Transmit>,
+    ) -> bool {
+        if self.assembly.is_described(key) || self.is_slot_queued(share.slot) {
+            return false;
         }
+        let has_room = |_: &mut Bytes| {
+            let load = Uplink::new(&self.limits, queues.add_to_backlog(transmits)).get_load();
+            load <= (1.5 - self.queue.get_rank(now, share)).max(0.0)
+        };
+        if let Some(packet) = root_packet.take_if(has_room).filter(|_| self.is_relay()) {
+            send_to_stripe(&self.topology, self.member_id, description.descriptor.nonce, &packet, transmits);
+        }
+        self.assembly.describe_unit(now, key, description, &shard);
+        let byte_count = shard.len() + Offer::MAX_OVERHEAD;
+        let item = Item::Shard {
+            key,
+            last: description.descriptor.last(),
+            nonce: description.descriptor.nonce,
+            shard,
+            root_packet,
+        };
+        self.queue.push_item(now, share, byte_count, item);
+        self.has_new_items = true;
+        true
     }
 
-    /// Sends what the budget and the uplink allow. The children have pulled a message that is delivered here.
-    pub fn poll_pushes(
+    /// Returns the offer that this node has missed, if it has decoded the unit without one. Losses at roots then do not add to
+    /// losses at partners.
+    pub fn regenerate_offer(&mut self, DecodedUnit { key, regenerated, .. }: DecodedUnit) -> Option<CheckedOffer> {
+        let (description, shard) = regenerated.filter(|_| !self.assembly.is_described(key))?;
+        self.counters.regenerated_shards += 1;
+        Some(CheckedOffer { key, description, shard, root_packet: None })
+    }
+
+    /// Queues a verified message that was pushed whole. Returns false for a further copy.
+    pub fn accept_push(&mut self, now: Duration, arrival: Arrival, share: Share) -> bool {
+        let is_copy = |item: &Item| matches!(item, Item::Push(_, Some(queued)) if queued.message.header().id() == arrival.message.header().id());
+        let is_new = !self.queue.iter_items(share.slot).any(is_copy);
+        if is_new {
+            self.queue.push_item(
+                now,
+                share,
+                arrival.message.bytes().len(),
+                Item::Push(share.slot, Some(Box::new(arrival))),
+            );
+            self.has_new_items = true;
+        }
+        is_new
+    }
+
+    /// Returns false for a malformed packet.
+    pub fn handle_shards(&mut self, now: Duration, peer: MemberId, bytes: &[u8]) -> bool {
+        let Some(mut entries) = ShardEntries::decode(bytes) else { return false };
+        let (stripe, is_recipient) = (self.partners.find_source_stripe(peer), self.is_recipient(peer));
+        if entries.roster_version != self.roster_version
+            || !(stripe.is_some() || is_recipient)
+            || self.partners.get_intake_bucket(now, &self.limits, peer).is_none()
+        {
+            return true;
+        }
+        let mut cost = 0.0;
+        for ShardEntry { key, round, shard } in entries.by_ref() {
+            cost += self.limits.get_cost(key.padded_size());
+            match (shard, stripe) {
+                (Some(shard), Some(stripe)) if self.is_code_accepted(key.data_shard_count) => {
+                    self.assembly.insert_shard(now, stripe, key, round, shard);
+                }
+                (None, _) if is_recipient && round > 0 => self.assembly.handle_request(peer, key, round),
+                _ => {}
+            }
+        }
+        self.partners
+            .get_intake_bucket(now, &self.limits, peer)
+            .into_iter()
+            .for_each(|bucket| bucket.add(cost, f64::INFINITY));
+        entries.rest.is_empty()
+    }
+
+    /// Returns the new units, and those that a partner or their sender has corrupted.
+    pub fn poll_units(
+        &mut self,
+        now: Duration,
+        verify_payload: impl FnMut(&Message) -> bool,
+    ) -> (Vec<DecodedUnit>, Vec<Descriptor>) {
+        let (units, mut corrupt) = (self.assembly.poll_units(now, verify_payload), Vec::new());
+        for event in self.assembly.events.drain(..) {
+            match event {
+                Event::Request { stripe, key, round } => {
+                    self.partners.push_request(stripe, key, round);
+                    self.counters.requested_shards += 1;
+                }
+                Event::Response { peer, key, round, shard } => self.partners.push_response(peer, key, round, &shard),
+                Event::Returned(descriptor) => self.injector.record_return(descriptor.first.seq, descriptor.last().seq),
+                Event::Corrupt(descriptor) => corrupt.push(descriptor),
+            }
+        }
+        self.counters.decoded_units += units.len() as u64;
+        self.counters.corrupt_units += corrupt.len() as u64;
+        (units, corrupt)
+    }
+
+    /// Takes a pulled message. Returns the partners that have sent a false shard of it, whose other shards are dropped.
+    pub fn find_liars(&mut self, now: Duration, message: &Message) -> Vec<MemberId> {
+        let stripes = self.assembly.find_liars(now, message);
+        for &stripe in &stripes {
+            self.assembly.remove_shards(stripe, 0);
+            self.assembly.contributions.remove_source(stripe);
+        }
+        stripes.into_iter().map(|stripe| self.get_source(stripe)).collect()
+    }
+
+    /// Relays what the budget and the uplink allow, and returns the pushed messages whose turn has come.
+    pub fn poll_queue(
         &mut self,
         now: Duration,
         queues: &dyn SendQueues,
-        is_delivered: impl Fn(Slot) -> bool,
+        is_delivered: &dyn Fn(Slot) -> bool,
         transmits: &mut Vec<Transmit>,
     ) -> Vec<Arrival> {
-        let [idle_backlog, queue_size] =
-            [2 * self.limits.batch_interval, MAX_UPLINK_BACKLOG].map(|time| self.limits.get_uplink_bytes(time) as f64);
-        let get_load = |backlog| if self.accepts_children { (backlog as f64 - idle_backlog) / queue_size } else { 0.0 };
-        let rate = Rate::new(self.get_stripe_rate(), self.get_stripe_bytes(BURST_SECONDS));
-        let max_queued_bytes = self.get_stripe_bytes(CHILD_QUEUE_SECONDS) as usize;
-        let (mut backlog, mut arrivals) = (queues.add_to_backlog(transmits), Vec::new());
-        let is_obsolete = |forward: &Forward| is_delivered(forward.slot);
-        while let Some(Forward { bytes, route, to_roots, to_children, arrival, .. }) =
-            self.queue.pop(now, rate, get_load(backlog), is_obsolete)
-        {
-            arrivals.extend(arrival);
-            let is_root = self.topology.get_home_route(self.member_id) == route;
-            let roots =
-                self.topology.get_roots(route % self.topology.route_count()).iter().copied().filter(|_| to_roots);
-            let branches = self.children.iter_members(Role::Branch).filter(|_| to_children && is_root);
-            let leaves = self.children.iter_members(Role::Leaf).filter(|_| to_children);
-            for peer in roots.chain(branches).chain(leaves).filter(|&peer| peer != self.member_id) {
-                // A parent never waits for a child.
-                if queues.get_queued_bytes(peer) >= max_queued_bytes {
-                    self.skipped_push_count += 1;
-                    continue;
-                }
-                backlog += bytes.len();
-                transmits.push(Transmit { peer, class: Class::Push, bytes: bytes.clone() });
-            }
-        }
+        let mut outlet = Forwarder {
+            now,
+            member_id: self.member_id,
+            uplink: self.is_relay().then(|| Uplink::new(&self.limits, queues.add_to_backlog(transmits))),
+            topology: &self.topology,
+            partners: &mut self.partners,
+            assembly: &mut self.assembly,
+            is_delivered,
+            transmits,
+            arrivals: Vec::new(),
+        };
+        self.queue.poll_items(now, &mut outlet);
+        let arrivals = outlet.arrivals;
+        self.partners.send_packets(now, &self.limits, self.assembly.contributions.live_mask(), queues, transmits);
+        self.has_new_items = false;
         arrivals
     }
 
-    /// Returns a working route for a message of this node.
-    pub fn choose_route(&self, now: Duration, rng: &mut ChaCha12Rng) -> Route {
-        self.injector.choose_route(now, &self.topology, rng)
-    }
-
-    /// Returns whether [`Self::list_retries`] tracks this node's message with `seq`.
-    pub fn is_injecting(&self, seq: crate::types::Seq) -> bool {
-        self.injector.contains(seq)
-    }
-
-    /// Returns another route if the one that was chosen when the message was signed has failed since.
-    pub fn find_better_route(&self, now: Duration, routed: &RoutedMessage, rng: &mut ChaCha12Rng) -> Option<Route> {
-        let is_avoided = self.injector.is_avoided(now, &self.topology, self.get_route(routed));
-        is_avoided.then(|| self.injector.choose_route(now, &self.topology, rng))
-    }
-
-    /// Hands a message of this node to the roots of its route.
-    pub fn inject_message(
+    /// Sends a run of [`Unit::split_messages`] of this node, with at most about `room` bytes if it has to push them to more
+    /// members than fit. Returns the offer of its own stripe.
+    #[expect(clippy::too_many_arguments)]
+    pub fn inject_messages(
         &mut self,
         now: Duration,
-        routed: &RoutedMessage,
-        is_responsive: impl Fn(MemberId) -> bool,
+        roster: &Roster,
+        node_key: &NodeKey,
+        messages: &[Message],
+        nonce: u16,
+        room: usize,
         transmits: &mut Vec<Transmit>,
-    ) {
-        let (reference, route, bytes) = (routed.message.header().reference(), self.get_route(routed), routed.encode());
-        let (roots, class) = self.injector.start_injection(
-            now,
-            &self.limits,
-            &self.topology,
-            reference,
-            bytes.len(),
-            route,
-            is_responsive,
-        );
-        self.injected_bytes += (roots.len() * bytes.len()) as f64;
-        transmits.extend(roots.into_iter().map(|peer| Transmit { peer, class, bytes: bytes.clone() }));
+    ) -> Option<CheckedOffer> {
+        // After two coded attempts, the oldest message relies on no relay.
+        let has_failed = self.injector.get_head_retry_count(messages[0].header().reference()) > Some(0);
+        messages.iter().for_each(|message| self.injector.record_sending(now, message.header().reference()));
+        let size: usize = messages.iter().map(|message| message.bytes().len()).sum();
+        let own_stripe = self.topology.get_stripe(self.member_id)?;
+        let is_direct = self.data_shard_count < MIN_DATA_SHARD_COUNT || self.try_charge_direct_push(now, size);
+        if is_direct || has_failed {
+            self.push_messages(messages, (room / size).max(MAX_STRIPE_COUNT), transmits);
+        }
+        if is_direct {
+            for header in messages.iter().map(Message::header) {
+                let share = Share::new(&self.limits, roster, header.slot(), header.message_size());
+                self.queue.push_item(now, share, 0, Item::Push(header.slot(), None));
+            }
+            let seqs = [0, messages.len() - 1].map(|index| messages[index].header().slot().seq);
+            self.injector.record_return(seqs[0], seqs[1]);
+            self.has_new_items = true;
+            return None;
+        }
+        let unit = Unit::new(messages, nonce, self.data_shard_count);
+        let (key, mut offers) = unit.encode(self.topology.stripe_count()).sign_offers(self.federation, node_key);
+        for offer in &offers {
+            let (bytes, [first, second]) = (offer.encode(), self.topology.get_roots(nonce, offer.stripe.into()));
+            let roots =
+                [first].into_iter().chain((second != first).then_some(second)).filter(|&root| root != self.member_id);
+            transmits.extend(roots.map(|peer| Transmit { peer, class: Class::Inject, bytes: bytes.clone() }));
+        }
+        self.assembly.insert_own_unit(now, key, unit.content);
+        let offer = offers.swap_remove(own_stripe);
+        let packet = offer.encode();
+        Some(self.check_offer(self.member_id, offer, packet)?.0)
     }
 
-    /// Returns this node's messages that must be sent again, each with a route and a nonce.
-    pub fn list_retries(
+    fn try_charge_direct_push(&mut self, now: Duration, size: usize) -> bool {
+        let (member_count, rate) =
+            (self.topology.members().len(), (self.limits.uplink_rate * DIRECT_UPLINK_SHARE).min(MAX_DIRECT_RATE));
+        let (rate, cost) = (Rate::new(rate, rate * DIRECT_BURST_SECONDS), ((member_count - 1) * size) as f64);
+        member_count <= MAX_STRIPE_COUNT && cost < 2.0 * rate.burst && self.direct_bucket.try_take(now, rate, cost)
+    }
+
+    /// Pushes `messages` whole to the next `max_count` members.
+    fn push_messages(&mut self, messages: &[Message], max_count: usize, transmits: &mut Vec<Transmit>) {
+        let members = self.topology.members();
+        let count = max_count.min(members.len());
+        for &peer in members.iter().cycle().skip(self.push_position).take(count).filter(|&&peer| peer != self.member_id)
+        {
+            transmits.extend(messages.iter().map(|message| Transmit {
+                peer,
+                class: Class::Push,
+                bytes: message.bytes().clone(),
+            }));
+        }
+        self.push_position = (self.push_position + count) % members.len();
+    }
+
+    pub fn record_leaf(&mut self, member: MemberId, is_leaf: bool) {
+        self.leaves[member] = is_leaf;
+    }
+
+    pub fn handle_pause(&mut self, now: Duration, peer: MemberId) {
+        self.partners.pause_recipient(now, peer);
+    }
+
+    /// Returns the sources that are to be asked now to pause their shards, or to continue the pause.
+    pub fn poll_pause(&mut self, now: Duration) -> Vec<MemberId> {
+        if self.pause_timer.try_fire(now, PAUSE_TIME / 2) { self.partners.sources().to_vec() } else { Vec::new() }
+    }
+
+    /// Adapts the repair delay, and the code to the share of `sample` that is responsive and relays.
+    pub fn adapt_to_network(
         &mut self,
-        now: Duration,
-        round_trip_time: Duration,
-        push_slack: Duration,
-        rng: &mut ChaCha12Rng,
-        get_spread: impl Fn(MessageRef) -> Spread,
-    ) -> Vec<(MessageRef, Route, u32)> {
-        self.injector.list_retries(now, &self.limits, &self.topology, round_trip_time, push_slack, rng, get_spread)
-    }
-
-    pub fn handle_attach(&mut self, now: Duration, peer: MemberId) {
-        let is_accepted = self.accepts_children
-            && self.children.try_attach(now, &self.topology, self.member_id, peer, &mut self.packets);
-        self.packets.push((peer, Packet::AttachReply { is_accepted }));
-    }
-
-    pub fn handle_attach_reply(&mut self, now: Duration, peer: MemberId, is_accepted: bool) {
-        self.parents.handle_reply(now, &self.topology, peer, is_accepted, &mut self.packets);
-    }
-
-    pub fn handle_detach(&mut self, peer: MemberId) {
-        self.children.remove_child(peer);
-    }
-
-    pub fn handle_peer_return(&mut self, now: Duration, peer: MemberId) {
-        self.parents.confirm_attachments(now, |member| member == peer);
-    }
-
-    pub fn handle_outage_end(&mut self, now: Duration) {
-        self.parents.confirm_attachments(now, |_| true);
-        self.parents.suspend_scoring(now);
-        self.injector.expire_all();
-    }
-
-    pub fn remove_parent(&mut self, peer: MemberId) {
-        self.parents.remove_parents(|member| member == peer);
-    }
-
-    /// A node that is behind has no children. Without `needs_pushes` it has no parents either.
-    pub fn maintain_attachments(
-        &mut self,
-        now: Duration,
-        is_behind: bool,
-        needs_pushes: bool,
-        push_slack: Duration,
-        get_round_trip_time: impl Fn(MemberId) -> Option<Duration>,
+        repair_delay: Duration,
+        sample: &[MemberId],
+        is_responsive: impl Fn(MemberId) -> bool,
     ) {
-        self.accepts_children = self.limits.is_relay && !is_behind;
-        if !self.accepts_children {
-            self.children.dismiss_all(now, &mut self.packets);
-        }
-        if is_behind {
-            self.parents.suspend_scoring(now);
-        }
-        // A busy sender gives up the children that its own messages displace from its uplink.
-        self.injected_bytes /=
-            1.0 + (now - std::mem::replace(&mut self.maintained_at, now)).div_duration_f64(INJECTION_TIME_CONSTANT);
-        let displaced_count = self.injected_bytes / INJECTION_TIME_CONSTANT.as_secs_f64() / self.get_stripe_rate();
-        self.children.set_displaced_count(now, &self.topology, displaced_count as usize, &mut self.packets);
-        self.children.remove_expired(now);
-        self.queue.decay_usages(now);
-        if needs_pushes {
-            self.parents.maintain_attachments(now, push_slack, get_round_trip_time, &mut self.packets);
-        } else {
-            self.parents.remove_parents(|_| true);
-        }
-        if self.memory_timer.try_fire(now, FORWARD_MEMORY) {
-            self.forwarded[1] = std::mem::take(&mut self.forwarded[0]);
-        }
+        let is_relay = |member| if member == self.member_id { self.is_relay() } else { !self.leaves[member] };
+        let relay_count = sample.iter().filter(|&&member| is_relay(member) && is_responsive(member)).count();
+        self.data_shard_count = self.topology.compute_data_shard_count(relay_count as f64 / sample.len() as f64);
+        self.assembly.repair_delay = repair_delay;
     }
 }
 
-fn get_attempt(routed: &RoutedMessage) -> Attempt {
-    (routed.message.header().id(), routed.reroute.as_ref().map(|reroute| reroute.nonce))
+fn send_to_stripe(topology: &Topology, member_id: MemberId, nonce: u16, packet: &Bytes, transmits: &mut Vec<Transmit>) {
+    let Some(stripe) = topology.get_stripe(member_id) else { return };
+    let roots = topology.get_roots(nonce, stripe);
+    let peers = topology.iter_stripe(stripe).filter(|peer| !roots.contains(peer));
+    transmits.extend(peers.map(|peer| Transmit { peer, class: Class::Inject, bytes: packet.clone() }));
+}
+
+/// Takes the items of one poll of the queue.
+struct Forwarder<'a> {
+    now: Duration,
+    member_id: MemberId,
+    /// `None` if this node relays nothing.
+    uplink: Option<Uplink>,
+    topology: &'a Topology,
+    partners: &'a mut Partners,
+    assembly: &'a mut Assembly,
+    is_delivered: &'a dyn Fn(Slot) -> bool,
+    transmits: &'a mut Vec<Transmit>,
+    arrivals: Vec<Arrival>,
+}
+
+impl Outlet<Item> for Forwarder<'_> {
+    fn get_uplink_load(&self) -> f64 {
+        self.uplink.map_or(0.0, |uplink| uplink.get_load())
+    }
+
+    /// Most partners have decoded a unit by the time that this node has, so its shard gets only an idle uplink.
+    fn is_obsolete(&self, item: &Item) -> bool {
+        match *item {
+            Item::Shard { key, last, .. } => {
+                (self.is_delivered)(last) || (self.get_uplink_load() > 0.0 && self.assembly.is_decoded(key))
+            }
+            Item::Push(slot, ref arrival) => arrival.is_none() && (self.is_delivered)(slot),
+        }
+    }
+
+    /// The queues of different nodes drift apart. Once most partners have relayed a unit, waiting would only cause repairs.
+    fn is_due(&self, item: &Item) -> bool {
+        matches!(*item, Item::Shard { key, .. } if self.get_uplink_load() <= 1.0 && self.assembly.has_majority(key))
+    }
+
+    fn send_item(&mut self, item: Item) {
+        match item {
+            Item::Push(_, arrival) => self.arrivals.extend(arrival.map(|arrival| *arrival)),
+            Item::Shard { key, nonce, shard, root_packet, .. } => {
+                self.assembly.record_turn(self.now, key);
+                let Some(uplink) = &mut self.uplink else { return };
+                let first_transmit = self.transmits.len();
+                root_packet
+                    .inspect(|packet| send_to_stripe(self.topology, self.member_id, nonce, packet, self.transmits));
+                uplink.backlog +=
+                    self.transmits[first_transmit..].iter().map(|transmit| transmit.bytes.len()).sum::<usize>();
+                uplink.backlog += shard.len() * self.assembly.contributions.live_count();
+                self.partners.push_shard(key, &shard);
+            }
+        }
+    }
 }

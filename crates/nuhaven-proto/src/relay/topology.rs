@@ -1,50 +1,33 @@
-//! The relay trees, which every member derives from the roster.
+//! The stripes, partners and roots, which every member derives from the roster.
 //!
-//! Traffic is split into *stripes*, and each member relays one. A stripe's relays are divided into groups, and each
-//! group is the *roots* of one *route*. A message goes from its sender to the roots of a route, from them to the other
-//! relays of the stripe, which are that route's *branches*, and from every relay to its *leaves*.
-//!
-//! Every member is a root of exactly one route, so no placement gives attackers more than their share of the routes.
-//! A member may attach only to its ranked candidates, so hostile members cannot take all of a relay's capacity.
+//! The members, in a pseudorandom order, fill the rows of a table whose columns are the *stripes*. For each pair of stripes,
+//! a pseudorandom rotation matches their full rows. A member thus has one *partner* in every other stripe, and each link
+//! carries shards both ways. The members of an incomplete last row are each other's partners, and have one-way links from
+//! the remaining stripes.
 
 use crate::member_table::MemberTable;
-use crate::message::Header;
 use crate::roster::Roster;
 use crate::types::MemberId;
+use crate::wire::{MAX_DATA_SHARD_COUNT, MAX_STRIPE_COUNT};
 
-pub const MAX_STRIPE_COUNT: usize = 16;
-const MIN_RELAYS_PER_STRIPE: usize = 10;
-/// With a single stripe every member is a root, and a busy sender must upload one copy per member.
-const SMALL_NETWORK_STRIPE_COUNT: usize = 3;
-const SMALL_NETWORK_RELAYS_PER_STRIPE: usize = 4;
-/// A stripe has one group for this many relays, rounded to the nearest.
-const GROUP_SIZE: usize = 16;
-const CANDIDATE_COUNT: usize = 12;
+/// All senders use the same `2^GROUP_BITS` pairs of roots during one epoch of their clocks, so that the offers of a batch share
+/// datagrams. A wrong clock only costs packets.
+const GROUP_BITS: u32 = 3;
+const EPOCH_MICROS: u64 = 100_000;
 
-/// The stripe, plus the group times the stripe count.
-pub type Route = usize;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Root,
-    Branch,
-    Leaf,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Position {
-    /// In a pseudorandom order of all members, and of its stripe's relays.
-    overall: u16,
-    in_stripe: u16,
-    group: u16,
+/// Returns the nonce of a unit that is sent at `unix_micros`. It selects the unit's roots.
+pub fn create_nonce(unix_micros: u64, random_bits: u16) -> u16 {
+    ((unix_micros / EPOCH_MICROS) as u16) << GROUP_BITS | random_bits & ((1 << GROUP_BITS) - 1)
 }
 
 #[derive(Clone, Debug)]
 pub struct Topology {
-    /// The relays of each stripe, group by group.
-    relays: Vec<Vec<MemberId>>,
-    group_count: usize,
-    positions: MemberTable<Position>,
+    seed: u64,
+    /// Row by row.
+    members: Vec<MemberId>,
+    stripe_count: usize,
+    /// The index of each active member in `members`.
+    positions: MemberTable<Option<u16>>,
 }
 
 impl Topology {
@@ -54,93 +37,69 @@ impl Topology {
 
     fn from_members(seed: u64, mut members: Vec<MemberId>) -> Self {
         members.sort_by_key(|member| mix(seed ^ u64::from(member.0)));
-        let min_stripe_count = (members.len() / SMALL_NETWORK_RELAYS_PER_STRIPE).clamp(1, SMALL_NETWORK_STRIPE_COUNT);
-        let stripe_count = (members.len() / MIN_RELAYS_PER_STRIPE).clamp(min_stripe_count, MAX_STRIPE_COUNT);
-        let group_count = ((members.len() / stripe_count + GROUP_SIZE / 2 - 1) / GROUP_SIZE).max(1);
-        let (mut relays, mut positions) = (vec![Vec::new(); stripe_count], MemberTable::<Position>::default());
-        for (overall, &member) in (0..).zip(&members) {
-            let relays = &mut relays[member.index() % stripe_count];
-            positions[member] = Position { overall, in_stripe: relays.len() as u16, group: 0 };
-            relays.push(member);
-        }
-        let mut topology = Self { relays, group_count, positions: MemberTable::default() };
-        for route in 0..topology.route_count() {
-            topology.get_roots(route).iter().for_each(|&root| positions[root].group = (route / stripe_count) as u16);
-        }
-        topology.positions = positions;
-        topology
+        let mut positions = MemberTable::default();
+        (0..).zip(&members).for_each(|(position, &member)| positions[member] = Some(position));
+        // The last row is then shorter than a stripe, so the one-way links add at most about one recipient per member.
+        let stripe_count = members.len() / members.len().div_ceil(MAX_STRIPE_COUNT);
+        Self { seed, members, stripe_count, positions }
+    }
+
+    pub fn members(&self) -> &[MemberId] {
+        &self.members
     }
 
     pub fn stripe_count(&self) -> usize {
-        self.relays.len()
+        self.stripe_count
     }
 
-    pub fn route_count(&self) -> usize {
-        self.stripe_count() * self.group_count
+    /// Returns the data shard count for a network in which the fraction `relay_share` of the members relays. A shard arrives
+    /// if the partner and one of its two roots relay, and most nodes are to need no repair.
+    pub fn compute_data_shard_count(&self, relay_share: f64) -> u8 {
+        const MARGIN: f64 = 0.92;
+        let arriving_share = relay_share * (1.0 - (1.0 - relay_share).powi(2));
+        let max_count = self.stripe_count * usize::from(MAX_DATA_SHARD_COUNT) / MAX_STRIPE_COUNT;
+        max_count.min((self.stripe_count as f64 * arriving_share * MARGIN) as usize) as u8
     }
 
-    pub fn get_stripe(&self, route: Route) -> usize {
-        route % self.stripe_count()
+    pub fn get_stripe(&self, member: MemberId) -> Option<usize> {
+        self.positions[member].map(|position| usize::from(position) % self.stripe_count)
     }
 
-    /// `group` may be any number.
-    pub fn get_route(&self, stripe: usize, group: usize) -> Route {
-        stripe + self.stripe_count() * (group % self.group_count)
+    pub fn iter_stripe(&self, stripe: usize) -> impl ExactSizeIterator<Item = MemberId> + '_ {
+        self.members[stripe..].iter().step_by(self.stripe_count).copied()
     }
 
-    /// Returns the first route of a message, which its sender has selected.
-    pub fn get_message_route(&self, header: &Header) -> Route {
-        usize::from(header.route_hint()) % self.route_count()
+    /// Returns the two members that get the offer of `stripe` from the sender. They are equal in a stripe of one member.
+    pub fn get_roots(&self, nonce: u16, stripe: usize) -> [MemberId; 2] {
+        let (size, epoch) = (self.iter_stripe(stripe).len(), u64::from(nonce >> GROUP_BITS));
+        let draw = mix(self.seed ^ epoch << 8 ^ stripe as u64);
+        let first_row = (draw as u32 as usize + usize::from(nonce % (1 << GROUP_BITS))) % size;
+        let second_row = (first_row + 1 + (draw >> 32) as usize % (size - 1).max(1)) % size;
+        [first_row, second_row].map(|row| self.members[row * self.stripe_count + stripe])
     }
 
-    /// Returns the route of which `member` is a root.
-    pub fn get_home_route(&self, member: MemberId) -> Route {
-        self.get_route(member.index() % self.stripe_count(), self.positions[member].group.into())
-    }
-
-    pub fn get_relays(&self, stripe: usize) -> &[MemberId] {
-        &self.relays[stripe]
-    }
-
-    pub fn get_roots(&self, route: Route) -> &[MemberId] {
-        let (relays, group) = (self.get_relays(self.get_stripe(route)), route / self.stripe_count());
-        &relays[relays.len() * group / self.group_count..relays.len() * (group + 1) / self.group_count]
-    }
-
-    pub fn get_role(&self, member: MemberId, route: Route) -> Role {
-        match self.get_home_route(member) {
-            home if home == route => Role::Root,
-            home if self.get_stripe(home) == self.get_stripe(route) => Role::Branch,
-            _ => Role::Leaf,
-        }
-    }
-
-    /// A relay takes one and a half times the even share of children with `role`. A branch has two parents per route.
-    pub fn get_max_child_count(&self, role: Role) -> usize {
-        match role {
-            Role::Root => 0,
-            Role::Branch => 3 * self.group_count - 2,
-            Role::Leaf => self.stripe_count() * 3 / 2,
-        }
-    }
-
-    /// Returns the relays from which `member` may get `route`, most preferred first. A leaf's are the same for all
-    /// routes of a stripe.
-    pub fn list_candidates(&self, member: MemberId, route: Route) -> Vec<MemberId> {
-        let (stripe, position) = (self.get_stripe(route), self.positions[member]);
-        // The first choices are spread exactly evenly, later ones at random.
-        let (mut pool, salt, position, even_count) = match self.get_role(member, route) {
-            Role::Root => return Vec::new(),
-            Role::Branch => (self.get_roots(route).to_vec(), route, position.in_stripe, 2),
-            Role::Leaf => (self.get_relays(stripe).to_vec(), stripe, position.overall, 1),
+    /// Returns the member that sends the shards of `stripe` to `member`. For its own stripe, that is `member`.
+    pub fn get_source(&self, member: MemberId, stripe: usize) -> Option<MemberId> {
+        let position = usize::from(self.positions[member]?);
+        let (row, own_stripe) = (position / self.stripe_count, position % self.stripe_count);
+        let row_count = self.members.len() / self.stripe_count;
+        let pair = stripe.min(own_stripe) * MAX_STRIPE_COUNT + stripe.max(own_stripe);
+        let rotation = mix(self.seed ^ (pair as u64) << 32) as u32 as usize % row_count;
+        let source_row = match stripe.cmp(&own_stripe) {
+            std::cmp::Ordering::Equal => row,
+            _ if row == row_count && row * self.stripe_count + stripe < self.members.len() => row,
+            _ if row == row_count => (own_stripe + stripe) % row_count,
+            std::cmp::Ordering::Greater => (row + rotation) % row_count,
+            std::cmp::Ordering::Less => (row + row_count - rotation) % row_count,
         };
-        let size = pool.len();
-        pool.rotate_left(usize::from(position) % size.max(1));
-        for rank in even_count..size.min(CANDIDATE_COUNT) {
-            let draw = mix(u64::from(member.0) << 32 | (salt as u64) << 16 | rank as u64) as u32 as usize;
-            pool.swap(rank, rank + draw % (size - rank));
-        }
-        pool[..size.min(CANDIDATE_COUNT)].to_vec()
+        Some(self.members[source_row * self.stripe_count + stripe])
+    }
+
+    /// Lists the other members whose source `member` is.
+    pub fn list_recipients(&self, member: MemberId) -> Vec<MemberId> {
+        let Some(stripe) = self.get_stripe(member) else { return Vec::new() };
+        let is_recipient = |&other: &MemberId| other != member && self.get_source(other, stripe) == Some(member);
+        self.members.iter().copied().filter(is_recipient).collect()
     }
 }
 
@@ -156,31 +115,42 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_member_is_a_root_of_one_route() {
-        for (member_count, expected_route_count) in [(4, 1), (10, 2), (100, 10), (384, 16), (512, 32), (3000, 192)] {
+    fn every_member_has_a_source_per_stripe_and_an_even_share_of_the_recipients() {
+        for (member_count, stripe_count) in [(1, 1), (7, 7), (33, 16), (50, 25), (200, 28), (512, 32), (3000, 31)] {
             let topology = Topology::from_members(1, (0..member_count).map(MemberId).collect());
-            assert_eq!(topology.route_count(), expected_route_count);
-            let mut root_count = 0;
-            for route in 0..topology.route_count() {
-                root_count += topology.get_roots(route).len();
-                assert!(topology.get_roots(route).iter().all(|&root| topology.get_role(root, route) == Role::Root));
+            assert_eq!(topology.stripe_count(), stripe_count);
+            let mut recipient_counts = MemberTable::<usize>::default();
+            for (position, &member) in topology.members.iter().enumerate() {
+                for stripe in 0..stripe_count {
+                    let source = topology.get_source(member, stripe).unwrap();
+                    let is_mutual = topology.get_source(source, position % stripe_count) == Some(member);
+                    assert_eq!(topology.get_stripe(source), Some(stripe));
+                    assert!(is_mutual || position >= topology.members.len() / stripe_count * stripe_count);
+                    recipient_counts[source] += usize::from(source != member);
+                }
             }
-            assert_eq!(root_count, usize::from(member_count));
+            assert!(recipient_counts.values().all(|&count| count <= stripe_count), "member_count {member_count}");
+            assert_eq!(topology.list_recipients(MemberId(0)).len(), recipient_counts[MemberId(0)]);
         }
     }
 
     #[test]
-    fn first_choices_fit_the_relays() {
-        let topology = Topology::from_members(1, (0..3000).map(MemberId).collect());
-        for (role, parent_count) in [(Role::Leaf, 1), (Role::Branch, 2)] {
-            let mut child_counts = MemberTable::<usize>::default();
-            for member in (0..3000).map(MemberId).filter(|&member| topology.get_role(member, 37) == role) {
-                topology.list_candidates(member, 37)[..parent_count]
-                    .iter()
-                    .for_each(|&parent| child_counts[parent] += 1);
-            }
-            let highest_count = *child_counts.values().max().unwrap();
-            assert!(highest_count > 0 && highest_count * 5 / 4 <= topology.get_max_child_count(role));
+    fn roots_are_two_members_of_their_stripe_and_every_member_is_one() {
+        let (topology, mut root_counts) = (Topology::from_members(1, (0..200).map(MemberId).collect()), [0; 200]);
+        for (number, stripe) in (0..200_u16).flat_map(|number| (0..28).map(move |stripe| (number, stripe))) {
+            let roots = topology.get_roots(number * 8, stripe);
+            assert!(roots[0] != roots[1] && roots.iter().all(|&root| topology.get_stripe(root) == Some(stripe)));
+            roots.iter().for_each(|root| root_counts[root.index()] += 1);
         }
+        assert!(root_counts.iter().all(|count| (25..90).contains(count)), "{root_counts:?}");
+    }
+
+    #[test]
+    fn code_rate_falls_only_when_over_a_fifth_does_not_relay() {
+        let topology = Topology::from_members(1, (0..512).map(MemberId).collect());
+        assert_eq!(
+            [1.0, 0.8, 0.7, 0.5, 0.1].map(|share| topology.compute_data_shard_count(share)),
+            [22, 22, 18, 11, 0]
+        );
     }
 }

@@ -37,7 +37,7 @@ pub trait Backend: Send {
     fn is_small_order(&self, sum: &Self::Sum) -> bool;
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SignedId {
     pub key: [u8; 32],
     pub id: [u8; 32],

@@ -8,12 +8,17 @@ mod portable;
 pub(crate) mod tests;
 
 use crate::message::{Header, Message};
-use batch::{Batcher, SignedId, VerifyBatch};
+pub use batch::SignedId;
+use batch::{Batcher, VerifyBatch};
 
 /// The engine's cryptographic checks. The simulator substitutes an implementation that shares results among nodes.
 pub trait Verifier: Send {
-    /// Returns, for each signing key and header, whether the signature of the id is valid under ZIP 215.
-    fn verify_signatures(&mut self, batch: &[([u8; 32], &Header)]) -> Vec<bool>;
+    /// Returns whether each signature is valid under ZIP 215.
+    fn verify_signed_ids(&mut self, batch: &[SignedId]) -> Vec<bool>;
+
+    fn verify_signatures(&mut self, batch: &[([u8; 32], &Header)]) -> Vec<bool> {
+        self.verify_signed_ids(&Vec::from_iter(batch.iter().map(|&(key, header)| SignedId::from_header(key, header))))
+    }
 
     fn verify_payload(&mut self, message: &Message) -> bool {
         blake3::hash(&message.payload()) == message.header().payload_hash()
@@ -42,9 +47,13 @@ impl BatchVerifier {
 }
 
 impl Verifier for BatchVerifier {
-    fn verify_signatures(&mut self, batch: &[([u8; 32], &Header)]) -> Vec<bool> {
-        let to_signed_id =
-            |&(key, header): &(_, &Header)| SignedId { key, id: header.id().0, signature: header.signature() };
-        self.batcher.verify_batch(&batch.iter().map(to_signed_id).collect::<Vec<_>>())
+    fn verify_signed_ids(&mut self, batch: &[SignedId]) -> Vec<bool> {
+        self.batcher.verify_batch(batch)
+    }
+}
+
+impl SignedId {
+    pub fn from_header(key: [u8; 32], header: &Header) -> Self {
+        Self { key, id: header.id().0, signature: header.signature() }
     }
 }

@@ -1,18 +1,22 @@
 //! Packets between members. The transport handshake binds the wire format version.
 //!
 //! [`Class::Vote`](crate::types::Class::Vote) carries a [`Frame`], [`Class::Control`](crate::types::Class::Control) a
-//! [`Packet`] in the `postcard` encoding, and the other classes a [`RoutedMessage`].
+//! [`Packet`] in the `postcard` encoding, the inject class an [`Offer`], the shard class [`ShardEntries`], and the
+//! other classes a message.
 
 mod bits;
 mod frame;
-mod routed;
+mod shards;
 mod steps;
 mod tag;
 
 use bytes::Bytes;
 pub use frame::{ChainVotes, Frame, StreamKind, StreamPosition};
-pub use routed::{Reroute, RoutedMessage};
 use serde::{Deserialize, Serialize};
+pub use shards::{
+    Descriptor, Digest, MAX_CONTENT_SIZE, MAX_DATA_SHARD_COUNT, MAX_ROUND, MAX_STRIPE_COUNT, MIN_DATA_SHARD_COUNT,
+    Offer, ShardEntries, ShardEntry, ShardPackets, UnitKey,
+};
 pub use steps::{PendingSenders, Step};
 pub use tag::{TagKey, TagSeed, TagSize};
 
@@ -46,13 +50,8 @@ pub enum Packet {
     /// The number is a byte limit. Once the responses have reached it, the other targets are `Deferred`.
     Pull(Vec<Target>, u32),
     Unavailable(Vec<Slot>),
-    /// Asks to become or remain the receiver's child.
-    Attach,
-    /// Also sent unasked to dismiss a child.
-    AttachReply {
-        is_accepted: bool,
-    },
-    Detach,
+    /// Asks a partner to send no shards for a second.
+    PauseShards,
     /// Two signed headers for one slot.
     Evidence(Bytes, Bytes),
     /// Asks for evidence other than that for the listed senders and roster versions.
@@ -140,6 +139,8 @@ pub struct ProbeReply {
     pub is_voting: bool,
     /// Whether too few members answer the responder for it to decide a message.
     pub is_cut_off: bool,
+    /// Whether the responder relays nothing.
+    pub is_leaf: bool,
     pub evidence_digest: u64,
 }
 

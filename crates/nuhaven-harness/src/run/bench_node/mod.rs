@@ -29,7 +29,7 @@ const BASE_PORT: u16 = 10_000;
 const PEER_THREAD_COUNT: usize = 4;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
-/// Time between readiness and the first message, in which subscribers and children connect.
+/// Time between readiness and the first message, in which subscribers connect.
 const CONNECT_TIME: Duration = Duration::from_millis(1500);
 const LOG_TAIL_BYTES: usize = 2000;
 

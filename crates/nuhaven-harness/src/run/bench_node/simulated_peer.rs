@@ -1,4 +1,4 @@
-//! The members that exchange packets with the node: voters, subscribers, parents, children and roots.
+//! The members that exchange packets with the node: voters, subscribers, partners and roots.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -10,9 +10,8 @@ use bytes::Bytes;
 use nuhaven_net::{Config, Endpoint, UdpSocket};
 use nuhaven_proto::config::choose_tag_size;
 use nuhaven_proto::sample::Sample;
-use nuhaven_proto::topology::Role;
 use nuhaven_proto::types::{Class, MemberId, Transmit};
-use nuhaven_proto::wire::{FrameRequest, Packet, Probe, ProbeReply};
+use nuhaven_proto::wire::{FrameRequest, Packet, Probe, ProbeReply, ShardEntry, ShardPackets};
 
 use super::get_address;
 use super::traffic::{Delay, Traffic};
@@ -21,7 +20,6 @@ use crate::scenario::shuffle_nodes;
 
 /// Sockets are polled, so that the node's sends do not pay for waking a thread of this process.
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
-const ATTACH_INTERVAL: Duration = Duration::from_secs(10);
 /// Mean time between the probes that a node receives from all subscribers together.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -46,16 +44,14 @@ pub struct SimulatedPeer {
     endpoint: Endpoint,
     output: Vec<(Class, Bytes)>,
     voter: Voter,
-    is_parent: bool,
-    /// Messages of this member's stripe that are on their way to the node, and the first message that is not yet.
-    unpushed: Vec<usize>,
-    next_message: usize,
+    /// The units that are on their way through this member to the node, and the first unit that is not yet.
+    unrelayed: Vec<usize>,
+    next_unit: usize,
     /// The timers of roles that this member does not have are never due.
     frame_timer: Timer,
     push_timer: Timer,
     subscribe_timer: Timer,
     probe_timer: Timer,
-    attach_timer: Timer,
 }
 
 pub fn create_peers(traffic: &Traffic, mtu: usize) -> Result<Vec<SimulatedPeer>> {
@@ -63,19 +59,15 @@ pub fn create_peers(traffic: &Traffic, mtu: usize) -> Result<Vec<SimulatedPeer>>
     let sample = Sample::new(&scenario.derive_key(node.index()), roster);
     let subscribers: BTreeSet<_> =
         shuffle_nodes(&scenario.arguments, "subscribers").into_iter().take(sample.members().len()).collect();
-    let home_route = topology.get_home_route(*node);
-    // The node attaches to nobody for its home route, and receives it from another root.
-    let pushing_root = topology.get_roots(home_route).iter().find(|&root| root != node);
-    let candidates = (0..topology.route_count()).flat_map(|route| topology.list_candidates(*node, route));
-    let relays: BTreeSet<_> = candidates.chain(pushing_root.copied()).collect();
+    let own_stripe = topology.get_stripe(*node).context("the node is not an active member")?;
+    let sources = (0..topology.stripe_count()).filter_map(|stripe| topology.get_source(*node, stripe));
+    let relays: BTreeSet<_> = sources.chain(topology.iter_stripe(own_stripe)).collect();
+    let recipients = topology.list_recipients(*node);
 
     let mut peers = Vec::new();
     for member in roster.active_ids().filter(|member| member != node) {
         let is_subscriber = subscribers.contains(&member.index());
-        let parent_count = if topology.get_role(member, home_route) == Role::Branch { 2 } else { 1 };
-        let is_child =
-            topology.list_candidates(member, home_route).iter().take(parent_count).any(|parent| parent == node);
-        if !(sample.contains(member) || is_subscriber || is_child || relays.contains(&member)) {
+        if !(sample.contains(member) || is_subscriber || recipients.contains(&member) || relays.contains(&member)) {
             continue;
         }
         let address = get_address(member.index());
@@ -90,14 +82,12 @@ pub fn create_peers(traffic: &Traffic, mtu: usize) -> Result<Vec<SimulatedPeer>>
             endpoint: Endpoint::new(socket, &key, member, roster.clone(), config)?,
             output: Vec::new(),
             voter: Voter::new(roster.members.len()),
-            is_parent: pushing_root == Some(&member),
-            unpushed: Vec::new(),
-            next_message: 0,
+            unrelayed: Vec::new(),
+            next_unit: 0,
             frame_timer: create_timer(sample.contains(member), traffic.vote_interval),
             push_timer: create_timer(relays.contains(&member), traffic.batch_interval),
             subscribe_timer: create_timer(is_subscriber, RETRY_INTERVAL),
             probe_timer: create_timer(is_subscriber, PROBE_INTERVAL * roster.thresholds.sample_size.into()),
-            attach_timer: create_timer(is_child, RETRY_INTERVAL),
         });
     }
     Ok(peers)
@@ -123,14 +113,14 @@ impl SimulatedPeer {
             packets.extend((class == Class::Control).then(|| Packet::decode(&bytes)).flatten());
         };
         while self.endpoint.receive(now, &mut collect_packet) {}
-        packets.into_iter().for_each(|packet| self.handle_packet(traffic, now, packet));
+        packets.into_iter().for_each(|packet| self.handle_packet(traffic, packet));
 
         let time = traffic.get_time().unwrap_or_default();
         if self.frame_timer.try_fire(now) {
             self.output.extend(self.voter.build_frame(traffic, self.member, time).map(|bytes| (Class::Vote, bytes)));
         }
         if self.push_timer.try_fire(now) {
-            self.push_messages(traffic, time);
+            self.relay_units(traffic, time);
         }
         if self.subscribe_timer.try_fire(now) {
             let tag_size = choose_tag_size(traffic.roster.thresholds.sample_size);
@@ -141,9 +131,6 @@ impl SimulatedPeer {
             let probe = Probe { nonce: 0, roster: traffic.roster_summary, stream: 0 };
             self.send_packet(&Packet::Probe(probe));
         }
-        if self.attach_timer.try_fire(now) {
-            self.send_packet(&Packet::Attach);
-        }
         for (class, bytes) in self.output.drain(..) {
             self.endpoint.send(now, Transmit { peer: traffic.node, class, bytes });
         }
@@ -153,25 +140,34 @@ impl SimulatedPeer {
         deadlines.fold(now + POLL_INTERVAL, Duration::min)
     }
 
-    fn push_messages(&mut self, traffic: &Traffic, time: Duration) {
-        let (end, topology) = (traffic.count_published(time), &traffic.topology);
-        // A leaf gets a whole stripe from one parent, and a branch or root only that parent's home route.
-        let is_pushed = |route| match topology.get_role(self.member, route) {
-            Role::Root => true,
-            Role::Branch => topology.get_role(traffic.node, route) == Role::Leaf,
-            Role::Leaf => false,
+    /// A member of the node's stripe passes on the offers whose root it is, and a partner sends a shard of every unit.
+    fn relay_units(&mut self, traffic: &Traffic, time: Duration) {
+        let Traffic { topology, units, node, roster, .. } = traffic;
+        let stripe = topology.get_stripe(self.member).expect("every member is active");
+        let (is_root, end) =
+            (topology.get_stripe(*node) == Some(stripe), units.partition_point(|unit| unit.sent_at <= time));
+        let is_relayed = |&index: &usize| {
+            !is_root || topology.get_roots(units[index].offers[0].descriptor.nonce, stripe).contains(&self.member)
         };
-        let indexes = std::mem::replace(&mut self.next_message, end)..end;
-        self.unpushed.extend(indexes.filter(|&index| self.is_parent && is_pushed(traffic.messages[index].route)));
-        let due = self.unpushed.extract_if(.., |index| traffic.get_arrival_time(traffic.node, *index) <= time);
-        self.output.extend(due.map(|index| (Class::Push, traffic.messages[index].message.bytes().clone())));
+        self.unrelayed.extend((std::mem::replace(&mut self.next_unit, end)..end).filter(is_relayed));
+        let mut packets = ShardPackets::default();
+        for index in self.unrelayed.extract_if(.., |index| traffic.get_relay_time(self.member, *index, is_root) <= time)
+        {
+            let (key, offer) = (units[index].key, &units[index].offers[stripe]);
+            if is_root {
+                self.output.push((Class::Inject, offer.encode()));
+            } else {
+                packets.push_entry(roster.version, ShardEntry { key, round: 0, shard: Some(&offer.shard) });
+            }
+        }
+        self.output.extend(packets.into_packets().map(|bytes| (Class::Shard, bytes)));
     }
 
     fn send_packet(&mut self, packet: &Packet) {
         self.output.push((Class::Control, packet.encode()));
     }
 
-    fn handle_packet(&mut self, traffic: &Traffic, now: Duration, packet: Packet) {
+    fn handle_packet(&mut self, traffic: &Traffic, packet: Packet) {
         match packet {
             Packet::Probe(Probe { nonce, roster, .. }) => self.send_packet(&Packet::ProbeReply(ProbeReply {
                 nonce,
@@ -194,14 +190,6 @@ impl SimulatedPeer {
                 let messages = targets.into_iter().filter_map(|target| traffic.find_message(target.slot));
                 self.output.extend(messages.map(|message| (Class::Pull, message.bytes().clone())));
             }
-            Packet::Attach => {
-                self.is_parent = true;
-                self.send_packet(&Packet::AttachReply { is_accepted: true });
-            }
-            Packet::AttachReply { is_accepted } => {
-                self.attach_timer.due_at = now + if is_accepted { ATTACH_INTERVAL } else { RETRY_INTERVAL };
-            }
-            Packet::Detach => self.is_parent = false,
             _ => {}
         }
     }

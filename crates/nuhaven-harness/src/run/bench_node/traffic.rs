@@ -1,14 +1,17 @@
 //! The signed workload, and the model of when each member receives a message and votes for it.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
+use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::roster::{Roster, SignedRoster};
-use nuhaven_proto::topology::{Route, Topology};
+use nuhaven_proto::topology::{Topology, create_nonce};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
-use nuhaven_proto::wire::RosterSummary;
+use nuhaven_proto::unit::Unit;
+use nuhaven_proto::wire::{Offer, RosterSummary, UnitKey};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -25,8 +28,15 @@ const QUORUM_JITTER: Duration = Duration::from_millis(40);
 
 pub struct ScheduledMessage {
     pub message: Message,
-    pub route: Route,
     pub published_at: Duration,
+}
+
+/// What one sender has published in one batch.
+pub struct ScheduledUnit {
+    pub key: UnitKey,
+    /// By stripe.
+    pub offers: Vec<Offer>,
+    pub sent_at: Duration,
 }
 
 /// Distinguishes the independent pseudorandom delays.
@@ -34,7 +44,7 @@ pub struct ScheduledMessage {
 pub enum Delay {
     SenderLink,
     RootLink,
-    BranchLink,
+    PartnerLink,
     VoterLink,
     Batching,
     Quorum,
@@ -52,6 +62,8 @@ pub struct Traffic {
     pub batch_interval: Duration,
     /// Sorted by `published_at`. A message's content type holds its index.
     pub messages: Vec<ScheduledMessage>,
+    /// Sorted by `sent_at`.
+    pub units: Vec<ScheduledUnit>,
     pub by_slot: FxHashMap<Slot, usize>,
     /// Each sender's only chain.
     pub by_sender: Vec<Vec<MessageRef>>,
@@ -64,7 +76,7 @@ impl Traffic {
     pub fn new(scenario: Scenario, signed_roster: &SignedRoster) -> Result<Self> {
         let (roster, node) = (signed_roster.roster().clone(), MemberId(0));
         let settings = scenario.get_settings(node.index());
-        let (messages, by_slot, start, is_stopping) = Default::default();
+        let (messages, units, by_slot, start, is_stopping) = Default::default();
         let mut traffic = Self {
             vote_interval: settings.get_base_vote_interval(roster.thresholds.sample_size),
             batch_interval: settings.batch_interval,
@@ -75,6 +87,7 @@ impl Traffic {
             roster,
             node,
             messages,
+            units,
             by_slot,
             start,
             is_stopping,
@@ -102,24 +115,43 @@ impl Traffic {
                 payload: self.scenario.generate_payload(index as u32),
                 ..Content::default()
             };
-            let stripe = xxh3_64_with_seed(&index.to_le_bytes(), 0) as usize % self.topology.stripe_count();
-            let route = self.topology.get_route(stripe, sender + stripe);
-            let (timestamp_micros, route_hint) = ((unix_now + publication.at).as_micros() as u64, route as u16);
-            let draft = Draft {
-                federation: self.roster.federation,
-                slot,
-                prev,
-                timestamp_micros,
-                route_hint,
-                content,
-                ..Draft::default()
-            };
+            let (federation, timestamp_micros) =
+                (self.roster.federation, (unix_now + publication.at).as_micros() as u64);
+            let draft = Draft { federation, slot, prev, timestamp_micros, content, ..Draft::default() };
             let message = draft.sign(&keys[sender])?;
             self.by_slot.insert(slot, index);
             self.by_sender[sender].push(message.header().reference());
-            self.messages.push(ScheduledMessage { message, route, published_at: publication.at });
+            self.messages.push(ScheduledMessage { message, published_at: publication.at });
         }
+        self.encode_units(&keys);
         Ok(())
+    }
+
+    fn encode_units(&mut self, keys: &[NodeKey]) {
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for ScheduledMessage { message, published_at } in &self.messages {
+            let sender = message.header().slot().sender;
+            let phase = self.draw_delay(Delay::Phase, [sender.index(), 0], self.batch_interval);
+            let batch_number = (*published_at + phase).div_duration_f64(self.batch_interval) as u32;
+            batches
+                .entry((self.batch_interval * (batch_number + 1) - phase, sender))
+                .or_default()
+                .push(message.clone());
+        }
+        let (data_shard_count, stripe_count) =
+            (self.topology.compute_data_shard_count(1.0), self.topology.stripe_count());
+        for (&(sent_at, sender), messages) in &batches {
+            for messages in Unit::split_messages(messages) {
+                let unit = Unit::new(
+                    messages,
+                    create_nonce(sent_at.as_micros() as u64, self.units.len() as u16),
+                    data_shard_count,
+                )
+                .encode(stripe_count);
+                let (key, offers) = unit.sign_offers(self.roster.federation, &keys[sender.index()]);
+                self.units.push(ScheduledUnit { key, offers, sent_at });
+            }
+        }
     }
 
     /// Returns the schedule time, or `None` before the start.
@@ -146,20 +178,28 @@ impl Traffic {
         MIN_LINK_DELAY + self.draw_delay(kind, [member.index(), stripe], LINK_DELAY_RANGE)
     }
 
-    /// Returns when message `index` reaches `member` through a root and a branch.
-    pub fn get_arrival_time(&self, member: MemberId, index: usize) -> Duration {
-        let stripe = self.topology.get_stripe(self.messages[index].route);
+    /// Returns when a packet that `member` sends for unit `index` reaches the node: an offer as a root, or else a shard.
+    pub fn get_relay_time(&self, member: MemberId, index: usize, is_root: bool) -> Duration {
+        let root_delay = if is_root { Duration::ZERO } else { self.draw_link_delay(Delay::RootLink, member, index) };
+        self.units[index].sent_at
+            + self.draw_link_delay(Delay::SenderLink, member, index)
+            + root_delay
+            + self.draw_link_delay(Delay::PartnerLink, member, 0)
+    }
+
+    /// Returns when `member` has message `index`. The delays are those of 16 paths, each of three links.
+    fn get_arrival_time(&self, member: MemberId, index: usize) -> Duration {
         self.get_root_time(index)
-            + self.draw_link_delay(Delay::RootLink, member, stripe)
-            + self.draw_link_delay(Delay::BranchLink, member, stripe)
+            + self.draw_link_delay(Delay::RootLink, member, index % 16)
+            + self.draw_link_delay(Delay::PartnerLink, member, index % 16)
             + self.draw_delay(Delay::Batching, [member.index(), index], self.batch_interval * 2)
     }
 
     fn get_root_time(&self, index: usize) -> Duration {
-        let ScheduledMessage { ref message, route, published_at } = self.messages[index];
+        let ScheduledMessage { ref message, published_at } = self.messages[index];
         published_at
             + self.batch_interval
-            + self.draw_link_delay(Delay::SenderLink, message.header().slot().sender, route)
+            + self.draw_link_delay(Delay::SenderLink, message.header().slot().sender, index % 16)
     }
 
     /// Returns when the echo, ready, commit and delivery report of `voter` for message `index` can reach the node.

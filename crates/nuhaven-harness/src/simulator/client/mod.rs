@@ -7,13 +7,12 @@ use std::time::Duration;
 use nuhaven_oracle::{Id, Log, NEVER, NodeHistory, SignedMessage};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::storage::Gap;
-use nuhaven_proto::types::{MemberId, MessageId, Transmit};
+use nuhaven_proto::types::MessageId;
 use nuhaven_store::{Cursor, Delivery, Direction, EntryBody, Filter, Follower, ReadError, ReadOptions, Reader};
 pub use publisher::{Call, Publisher};
 use rustc_hash::FxHashSet;
 
 use super::environment::Environment;
-use super::network::decode_own_header;
 use crate::checker::{Promise, Violations};
 use crate::history::{convert_header, convert_notes, record_gap};
 
@@ -70,12 +69,10 @@ impl Client {
     }
 
     /// Records each own message the first time that the node sends it.
-    pub fn observe_transmit(&mut self, at: Duration, transmit: &Transmit) {
-        if let Some(header) = decode_own_header(MemberId(self.history.node as u16), transmit)
-            && self.signed_ids.insert(header.id())
-        {
+    pub fn observe_sending(&mut self, at: Duration, header: &Header) {
+        if self.signed_ids.insert(header.id()) {
             let (seq, id) = (nuhaven_oracle::Seq(header.slot().seq.0), Id(header.id().0));
-            let update = convert_header(&header).update.filter(|_| !header.is_carrier());
+            let update = convert_header(header).update.filter(|_| !header.is_carrier());
             tracing::debug!(slot = ?header.slot(), origin = ?header.origin(), is_renumbered = header.is_renumbered(), "first send");
             self.history.signed_messages.push(SignedMessage { at, seq, id, update });
         }

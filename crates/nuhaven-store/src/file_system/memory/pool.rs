@@ -67,9 +67,9 @@ impl StringPool {
 
     /// Returns the pool's copy of `bytes`.
     pub fn intern_string(&self, bytes: &Bytes) -> Bytes {
-        let mut strings = self.strings.write();
-        let index = strings.intern_string(bytes.clone());
-        strings.values[index as usize].clone()
+        let index = self.strings.read().find_index(bytes);
+        let index = index.unwrap_or_else(|| self.strings.write().intern_string(bytes.clone()));
+        self.strings.read().values[index as usize].clone()
     }
 
     pub(super) fn pack_metadata(&self, metadata: &[u8]) -> Packed {

@@ -1,0 +1,151 @@
+//! Routes offers and shards through the relay, and this node's own messages into it.
+
+use std::sync::mpsc;
+
+use bytes::Bytes;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::Engine;
+use super::receiving::MAX_BORROWED_DAYS;
+use crate::message::Message;
+use crate::payloads::OfferArrival;
+use crate::relay::topology::create_nonce;
+use crate::relay::unit::Unit;
+use crate::relay::{CheckedOffer, DecodedUnit};
+use crate::types::{MemberId, SendQueues};
+use crate::verify::SignedId;
+use crate::wire::{Descriptor, Offer, Packet};
+
+/// So many of a batch's corrupt units are pulled from their senders. One honest sender's shows all partners that lie.
+const MAX_CORRUPT_PULLS: usize = 2;
+
+impl Engine {
+    /// Sends every message that this node decodes from shards to `observer`, before its signature is verified.
+    pub fn observe_decoded_messages(&mut self, observer: mpsc::Sender<Message>) {
+        self.decoding_observer = Some(observer);
+    }
+
+    /// Drops an offer that is known or not admitted before it costs a signature check.
+    pub(super) fn handle_offer(&mut self, peer: MemberId, bytes: Bytes) {
+        let Some(offer) = Offer::decode(&bytes) else {
+            self.counters.malformed_packets += 1;
+            return;
+        };
+        let (now, descriptor @ Descriptor { first, .. }) = (self.now.monotonic, offer.descriptor);
+        let Some(signing_key) = self.rosters.get_signing_key(first) else {
+            return self.roster_sync.handle_advertisement(now, peer, first.seq.roster_version(), &self.rosters);
+        };
+        let is_admitted = !self.payloads.is_banned(now, peer)
+            && !self.payloads.is_banned(now, first.sender)
+            && !self.durability.is_backlogged()
+            && !self.broadcast.frontier().contains(descriptor.last())
+            && self.broadcast.is_echo_possible(first, signing_key);
+        let signature = offer.signature;
+        let Some((offer, id)) = is_admitted.then(|| self.relay.check_offer(peer, offer, bytes)).flatten() else {
+            return;
+        };
+        let (quota, roster) = (self.get_quota(first.sender), self.rosters.current().roster());
+        if self.relay.has_room(now, self.relay.get_unit_share(roster, &descriptor))
+            && self.broadcast.has_window_room(first, signing_key)
+            && self.offer_usage.get_quota_delay(now, first.sender, &quota, MAX_BORROWED_DAYS).is_none()
+        {
+            self.payloads.push_offer(OfferArrival {
+                peer,
+                signed_id: SignedId { key: signing_key, id, signature },
+                offer,
+            });
+            if self.payloads.is_full() {
+                self.accept_arrivals();
+            }
+        } else {
+            self.counters.refused_messages += u64::from(descriptor.message_count);
+        }
+    }
+
+    pub(super) fn handle_shards(&mut self, peer: MemberId, bytes: &[u8]) {
+        let now = self.now.monotonic;
+        if !self.payloads.is_banned(now, peer) && !self.durability.is_backlogged() {
+            self.counters.malformed_packets += u64::from(!self.relay.handle_shards(now, peer, bytes));
+        }
+    }
+
+    fn accept_offer(&mut self, offer: CheckedOffer, queues: &dyn SendQueues) {
+        let (now, descriptor, size) = (self.now.monotonic, offer.description.descriptor, offer.key.padded_size());
+        let share = self.relay.get_unit_share(self.rosters.current().roster(), &descriptor);
+        if self.relay.accept_offer(now, offer, share, queues, &mut self.output.transmits) {
+            let quota = self.get_quota(descriptor.first.sender);
+            self.offer_usage.charge_quota(now, descriptor.first.sender, &quota, size);
+        }
+    }
+
+    /// Decodes the complete units, verifies them together with all other arrivals, and relays what is due.
+    pub(super) fn relay_messages(&mut self, queues: &dyn SendQueues) {
+        let now = self.now.monotonic;
+        let (units, corrupt) = self.relay.poll_units(now, |message| self.payloads.verify_payload(message));
+        for DecodedUnit { unit, regenerated, last_stripe, .. } in &units {
+            for message in &unit.messages {
+                self.decoding_observer.iter().for_each(|observer| _ = observer.send(message.clone()));
+                self.handle_decoded_message(
+                    self.relay.get_source(*last_stripe),
+                    message.clone(),
+                    regenerated.is_none(),
+                );
+            }
+        }
+        self.accept_arrivals();
+        self.payloads.take_verified_offers().into_iter().for_each(|offer| self.accept_offer(offer, queues));
+        for decoded in units {
+            // Nobody is charged for a unit that partners have invented.
+            if decoded.regenerated.is_some()
+                && self.broadcast.is_stored(decoded.unit.messages[0].header().reference())
+                && let Some(offer) = self.relay.regenerate_offer(decoded)
+            {
+                self.accept_offer(offer, queues);
+            }
+        }
+        let list_slots = |descriptor: &Descriptor| {
+            (descriptor.first.index()..descriptor.last().end())
+                .map(|index| descriptor.first.with_index(index))
+                .collect()
+        };
+        let pulled = corrupt.sample(&mut self.rng, MAX_CORRUPT_PULLS);
+        let hints = pulled.map(|descriptor| (descriptor.first.sender, list_slots(descriptor))).collect();
+        self.pull_hints(hints);
+        let (frontier, transmits) = (self.broadcast.frontier(), &mut self.output.transmits);
+        let arrivals = self.relay.poll_queue(now, queues, &|slot| frontier.contains(slot), transmits);
+        arrivals.iter().for_each(|arrival| self.store_arrival(arrival));
+    }
+
+    /// Sends consecutive messages of this node, and returns the bytes sent. `room` bounds a push to all members.
+    pub(super) fn inject_messages(&mut self, messages: &[Message], room: usize, queues: &dyn SendQueues) -> usize {
+        let (now, first_transmit) = (self.now.monotonic, self.output.transmits.len());
+        let count_bytes = |engine: &Self| -> usize {
+            engine.output.transmits[first_transmit..].iter().map(|transmit| transmit.bytes.len()).sum()
+        };
+        for messages in Unit::split_messages(messages) {
+            let (nonce, room) =
+                (create_nonce(self.now.unix_micros, self.rng.random()), room.saturating_sub(count_bytes(self)));
+            let (roster, key, transmits) =
+                (self.rosters.current().roster(), self.publisher.key(), &mut self.output.transmits);
+            if let Some(offer) = self.relay.inject_messages(now, roster, key, messages, nonce, room, transmits) {
+                self.accept_offer(offer, queues);
+            }
+            self.timers.active_at = now;
+        }
+        count_bytes(self)
+    }
+
+    pub(super) fn maintain_relay(&mut self) {
+        let now = self.now.monotonic;
+        let repair_delay =
+            self.liveness.median_round_trip_time() + 2 * self.limits.batch_interval + self.get_push_slack();
+        self.relay.is_behind = self.following.is_following() && self.following.start_count > 0;
+        let sample = self.broadcast.samples().current().members();
+        self.relay.adapt_to_network(repair_delay, sample, |member| self.liveness.is_responsive(now, member));
+        // The quorum may need a node that votes, and nobody pulls a message without votes.
+        if self.following.is_following() && self.broadcast.is_full_of_later_messages() {
+            self.relay.poll_pause(now).into_iter().for_each(|source| self.send_packet(source, &Packet::PauseShards));
+        }
+    }
+}

@@ -1,0 +1,160 @@
+use super::*;
+use crate::relay::unit::EncodedUnit;
+use crate::test_support::create_messages;
+use crate::verify::{BatchVerifier, Verifier};
+
+const OWN_STRIPE: usize = 31;
+const REPAIR_DELAY: Duration = Duration::from_millis(100);
+
+struct Fixture {
+    assembly: Assembly,
+    unit: Unit,
+    encoded: EncodedUnit,
+    key: UnitKey,
+    now: Duration,
+}
+
+impl Fixture {
+    fn new(edit_shards: impl FnOnce(&mut Vec<Bytes>)) -> Self {
+        let layout = Layout {
+            federation: Default::default(),
+            own_stripe: OWN_STRIPE,
+            stripe_count: 32,
+            max_held_bytes: 1 << 20,
+        };
+        let unit = Unit::new(&create_messages(1, &[1000, 3000]), 5, 22);
+        let mut shards = unit.encode(32).shards;
+        edit_shards(&mut shards);
+        let encoded = EncodedUnit::from_shards(unit.descriptor, shards);
+        let key = encoded.description.compute_identity(layout.federation).1;
+        Self {
+            assembly: Assembly { repair_delay: REPAIR_DELAY, ..Assembly::new(layout) },
+            unit,
+            encoded,
+            key,
+            now: Duration::ZERO,
+        }
+    }
+
+    fn describe_unit(&mut self) {
+        self.assembly.describe_unit(self.now, self.key, self.encoded.description, &self.encoded.shards[OWN_STRIPE]);
+        self.assembly.record_turn(self.now, self.key);
+    }
+
+    fn insert_shards(&mut self, stripes: std::ops::Range<usize>) {
+        stripes
+            .for_each(|stripe| self.assembly.insert_shard(self.now, stripe, self.key, 0, &self.encoded.shards[stripe]));
+    }
+
+    fn poll_units(&mut self) -> Vec<DecodedUnit> {
+        let mut verifier = BatchVerifier::new([0; 32]);
+        self.assembly.poll_units(self.now, |message| verifier.verify_payload(message))
+    }
+
+    fn take_requests(&mut self) -> Vec<(usize, u8)> {
+        let to_request =
+            |event| if let Event::Request { stripe, round, .. } = event { Some((stripe, round)) } else { None };
+        self.assembly.events.drain(..).filter_map(to_request).collect()
+    }
+
+    fn find_liars(&mut self) -> Vec<usize> {
+        self.unit.messages.iter().rev().flat_map(|message| self.assembly.find_liars(self.now, message)).collect()
+    }
+}
+
+#[test]
+fn unit_without_an_offer_is_confirmed_by_its_label_and_yields_the_own_shard() {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.insert_shards(5..26);
+    assert!(fixture.poll_units().is_empty());
+    fixture.insert_shards(26..27);
+    let [DecodedUnit { unit, regenerated, .. }] = &fixture.poll_units()[..] else { panic!("expected one unit") };
+    assert_eq!(unit.messages, fixture.unit.messages);
+    assert_eq!(*regenerated, Some((fixture.encoded.description, fixture.encoded.shards[OWN_STRIPE].clone())));
+    assert_eq!(fixture.assembly.held_bytes(), 0);
+}
+
+#[test]
+fn missing_shards_are_requested_after_the_repair_delay_and_complete_the_unit() {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.describe_unit();
+    fixture.insert_shards(0..19);
+    fixture.poll_units();
+    assert!(fixture.take_requests().is_empty() && fixture.assembly.is_arriving(fixture.unit.descriptor.first));
+    fixture.now += REPAIR_DELAY;
+    fixture.poll_units();
+    assert_eq!(fixture.take_requests(), [(0, 1), (1, 1), (2, 1)]);
+    for (stripe, expected_count) in [(3, 0), (0, 0), (2, 1)] {
+        let shard = compute_shard(fixture.key, &fixture.unit.content, get_index(stripe, 1));
+        fixture.assembly.insert_shard(fixture.now, stripe, fixture.key, 1, &shard);
+        assert_eq!(fixture.poll_units().len(), expected_count);
+    }
+}
+
+#[test]
+fn shards_of_partners_that_do_not_relay_are_requested_at_once() {
+    let mut fixture = Fixture::new(|_| ());
+    (19..31).for_each(|stripe| fixture.assembly.contributions.remove_source(stripe));
+    fixture.describe_unit();
+    fixture.insert_shards(0..9);
+    fixture.poll_units();
+    assert_eq!(fixture.take_requests().len(), 3);
+}
+
+#[test]
+fn request_is_served_once_when_the_unit_is_decoded() {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.insert_shards(0..1);
+    for _ in 0..2 {
+        fixture.assembly.handle_request(MemberId(9), fixture.key, 2);
+        fixture.insert_shards(1..22);
+        fixture.poll_units();
+    }
+    let [Event::Response { peer: MemberId(9), round: 2, shard, .. }] = &fixture.assembly.events[..] else {
+        panic!("expected one response")
+    };
+    assert_eq!(*shard, compute_shard(fixture.key, &fixture.unit.content, 95));
+}
+
+#[test]
+fn pulled_messages_show_which_partners_have_lied_and_removing_those_repairs_other_units() {
+    let create_corrupt = || {
+        let mut fixture = Fixture::new(|_| ());
+        fixture.describe_unit();
+        for stripe in [0, 15] {
+            fixture.assembly.insert_shard(fixture.now, stripe, fixture.key, 0, &vec![1; fixture.key.shard_size.into()]);
+        }
+        fixture.insert_shards(0..25);
+        assert!(fixture.poll_units().is_empty() && matches!(fixture.assembly.events[..], [Event::Corrupt(_)]));
+        fixture
+    };
+    assert_eq!(create_corrupt().find_liars(), [0, 15]);
+    let mut fixture = create_corrupt();
+    [0, 15].into_iter().for_each(|stripe| fixture.assembly.remove_shards(stripe, 0));
+    assert_eq!(fixture.poll_units()[0].unit.messages, fixture.unit.messages);
+}
+
+#[test]
+fn sender_that_signs_no_code_word_makes_no_partner_a_liar() {
+    let mut fixture = Fixture::new(|shards| shards[3] = shards[4].clone());
+    fixture.describe_unit();
+    fixture.insert_shards(0..31);
+    assert!(fixture.poll_units().is_empty() && matches!(fixture.assembly.events[..], [Event::Corrupt(_)]));
+    assert_eq!(fixture.find_liars(), [0; 0]);
+}
+
+#[test]
+fn flood_of_one_partner_is_bounded_and_removes_only_its_own_shards() {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.insert_shards(0..12);
+    for number in 0..100_000_u128 {
+        let key = UnitKey { label: number.to_le_bytes(), data_shard_count: 22, shard_size: 1 };
+        fixture.assembly.insert_shard(fixture.now, 0, key, 0, &[0]);
+    }
+    assert!(fixture.assembly.units.len() < 4000 && fixture.assembly.expiries.len() == fixture.assembly.units.len());
+    fixture.insert_shards(12..23);
+    assert_eq!(fixture.poll_units().len(), 1);
+    fixture.now += UNIT_LIFETIME;
+    fixture.poll_units();
+    assert_eq!((fixture.assembly.units.len(), fixture.assembly.held_bytes()), (0, 0));
+}

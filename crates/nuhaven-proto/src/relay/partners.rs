@@ -1,0 +1,159 @@
+//! This node's links in the topology, and what it sends over them. It never waits for a recipient.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::topology::Topology;
+use crate::config::Limits;
+use crate::flow::{Bucket, Rate};
+use crate::types::{Class, MAX_PACKET_SIZE, MemberId, SendQueues, Transmit};
+use crate::wire::{MAX_DATA_SHARD_COUNT, MAX_STRIPE_COUNT, ShardEntry, ShardPackets, UnitKey};
+
+/// The uplink is *idle* with a backlog of two batches, and *full* with this much more.
+const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(80);
+/// A recipient is skipped while the transport holds this time of a stripe's share of the budget for it.
+const RECIPIENT_QUEUE_SECONDS: f64 = 0.8;
+/// A partner may send this multiple of the budget, as the cost of the units of its shards and requests: one shard per
+/// round, and a request for each after the first.
+const INTAKE_FACTOR: f64 = 5.0;
+pub const PAUSE_TIME: Duration = Duration::from_secs(1);
+
+struct Recipient {
+    member: MemberId,
+    /// Its stripe, unless the link is one-way.
+    source_stripe: Option<usize>,
+    paused_until: Duration,
+}
+
+/// The measure of the uplink's backlog for all decisions of the relay.
+#[derive(Clone, Copy)]
+pub struct Uplink {
+    pub backlog: usize,
+    idle_backlog: usize,
+    queue_size: usize,
+}
+
+impl Uplink {
+    pub fn new(limits: &Limits, backlog: usize) -> Self {
+        let [idle_backlog, queue_size] =
+            [2 * limits.batch_interval, MAX_UPLINK_BACKLOG].map(|time| limits.get_uplink_bytes(time));
+        Self { backlog, idle_backlog, queue_size }
+    }
+
+    /// At most 0 for an idle uplink, and 1 for a full one.
+    pub fn get_load(&self) -> f64 {
+        (self.backlog as f64 - self.idle_backlog as f64) / self.queue_size as f64
+    }
+}
+
+pub struct Partners {
+    roster_version: u16,
+    /// By stripe.
+    sources: Vec<MemberId>,
+    recipients: Vec<Recipient>,
+    intake_buckets: BTreeMap<MemberId, Bucket>,
+    /// For all recipients, for one recipient, and for one source.
+    shards: ShardPackets,
+    responses: BTreeMap<MemberId, ShardPackets>,
+    requests: BTreeMap<MemberId, ShardPackets>,
+    pub skipped_count: u64,
+}
+
+impl Partners {
+    pub fn new(member_id: MemberId, roster_version: u16, topology: &Topology) -> Self {
+        let sources =
+            Vec::from_iter((0..topology.stripe_count()).filter_map(|stripe| topology.get_source(member_id, stripe)));
+        let create_recipient = |member| Recipient {
+            member,
+            source_stripe: sources.iter().position(|&source| source == member),
+            paused_until: Duration::ZERO,
+        };
+        let recipients = topology.list_recipients(member_id).into_iter().map(create_recipient).collect();
+        let (intake_buckets, shards, responses, requests, skipped_count) = Default::default();
+        Self { roster_version, sources, recipients, intake_buckets, shards, responses, requests, skipped_count }
+    }
+
+    /// By stripe. That of this node's stripe is this node.
+    pub fn sources(&self) -> &[MemberId] {
+        &self.sources
+    }
+
+    pub fn find_source_stripe(&self, member: MemberId) -> Option<usize> {
+        self.sources.iter().position(|&source| source == member)
+    }
+
+    pub fn is_recipient(&self, member: MemberId) -> bool {
+        self.recipients.iter().any(|recipient| recipient.member == member)
+    }
+
+    /// Returns the bucket of `partner`, unless it is full.
+    pub fn get_intake_bucket(&mut self, now: Duration, limits: &Limits, partner: MemberId) -> Option<&mut Bucket> {
+        let (bucket, rate) = (self.intake_buckets.entry(partner).or_default(), limits.budget_rate * INTAKE_FACTOR);
+        bucket.try_take(now, Rate::new(rate, rate), 0.0).then_some(bucket)
+    }
+
+    pub fn pause_recipient(&mut self, now: Duration, member: MemberId) {
+        for recipient in self.recipients.iter_mut().filter(|recipient| recipient.member == member) {
+            recipient.paused_until = now + PAUSE_TIME;
+        }
+    }
+
+    pub fn push_shard(&mut self, key: UnitKey, shard: &[u8]) {
+        self.shards.push_entry(self.roster_version, ShardEntry { key, round: 0, shard: Some(shard) });
+    }
+
+    pub fn push_response(&mut self, peer: MemberId, key: UnitKey, round: u8, shard: &[u8]) {
+        self.responses
+            .entry(peer)
+            .or_default()
+            .push_entry(self.roster_version, ShardEntry { key, round, shard: Some(shard) });
+    }
+
+    pub fn push_request(&mut self, stripe: usize, key: UnitKey, round: u8) {
+        let packets = self.requests.entry(self.sources[stripe]).or_default();
+        packets.push_entry(self.roster_version, ShardEntry { key, round, shard: None });
+    }
+
+    /// Sends the pushed entries. The recipients outside `live_mask` have not relayed to this node, and get only an idle uplink.
+    pub fn send_packets(
+        &mut self,
+        now: Duration,
+        limits: &Limits,
+        live_mask: u32,
+        queues: &dyn SendQueues,
+        transmits: &mut Vec<Transmit>,
+    ) {
+        for (peer, packets) in std::mem::take(&mut self.requests) {
+            transmits.extend(packets.into_packets().map(|bytes| Transmit { peer, class: Class::Shard, bytes }));
+        }
+        let shards = Vec::from_iter(std::mem::take(&mut self.shards).into_packets());
+        if shards.is_empty() && self.responses.is_empty() {
+            return;
+        }
+        let stripe_rate = limits.budget_rate * MAX_STRIPE_COUNT as f64
+            / (self.sources.len() * usize::from(MAX_DATA_SHARD_COUNT)) as f64;
+        let max_queued_bytes = (stripe_rate * RECIPIENT_QUEUE_SECONDS).max(2.0 * MAX_PACKET_SIZE as f64) as usize;
+        let mut uplink = Uplink::new(limits, queues.add_to_backlog(transmits));
+        // A full uplink must not always skip the same recipients.
+        let first_count = self.recipients.len().min(1);
+        self.recipients.rotate_left(first_count);
+        for (is_live, max_load) in [(true, 1.5), (false, 0.0)] {
+            let is_selected =
+                |stripe: Option<usize>| is_live == stripe.is_none_or(|stripe| live_mask >> stripe & 1 == 1);
+            for recipient in self.recipients.iter().filter(|recipient| is_selected(recipient.source_stripe)) {
+                let (peer, responses) = (recipient.member, self.responses.remove(&recipient.member));
+                if (shards.is_empty() && responses.is_none()) || now < recipient.paused_until {
+                    continue;
+                }
+                if uplink.get_load() > max_load || queues.get_queued_bytes(peer) >= max_queued_bytes {
+                    self.skipped_count += 1;
+                    continue;
+                }
+                for bytes in responses.into_iter().flat_map(ShardPackets::into_packets).chain(shards.iter().cloned()) {
+                    uplink.backlog += bytes.len();
+                    transmits.push(Transmit { peer, class: Class::Shard, bytes });
+                }
+            }
+        }
+    }
+}
