@@ -24,6 +24,8 @@ pub enum Error {
     Silent(Duration),
     #[error("the node closed the delivery stream")]
     StreamClosed,
+    #[error("the response to a batch is truncated")]
+    Truncated,
     #[error("message {0} is pending: it is in this node's outbox and is not delivered yet")]
     Pending(String),
     /// The node has stopped sending this update of its own.
@@ -75,7 +77,7 @@ impl Error {
             Self::Refused(problem) => matches!(problem.status, 408 | 429 | 500..) && !problem.permanent,
             Self::Transport(error) => !is_tls_error(error),
             Self::OutcomeUnknown { cause, .. } => cause.is_transient(),
-            Self::Silent(_) | Self::StreamClosed | Self::Pending(_) => true,
+            Self::Silent(_) | Self::StreamClosed | Self::Truncated | Self::Pending(_) => true,
             Self::InvalidArgument(_) | Self::InvalidResponse(_) | Self::InvalidPayload(_) | Self::Failed { .. } => {
                 false
             }

@@ -20,6 +20,8 @@
 //! ```
 
 mod attributes;
+mod batch;
+mod batch_lines;
 mod checkpoint;
 mod client;
 mod error;
@@ -33,6 +35,7 @@ mod time;
 pub mod types;
 mod verify;
 
+pub use batch::{BatchError, BatchOptions};
 pub use client::Client;
 pub use error::{Error, Result};
 pub use filter::Filter;

@@ -12,7 +12,7 @@ use crate::client::{RESPONSE_TIMEOUT, read_json, send_request};
 use crate::types::{MAX_PUBLISH_TIMEOUT_MS, MessageState, Receipt, UpdateAttributes};
 use crate::{Client, Error, Result, compress_payload};
 
-const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(MAX_PUBLISH_TIMEOUT_MS);
+pub(crate) const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(MAX_PUBLISH_TIMEOUT_MS);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 

@@ -5,6 +5,7 @@ use std::{ops::Range, time::Duration};
 use bytes::Bytes;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{Body, Method, RequestBuilder, Response};
+use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::{check_id, send_request};
@@ -123,7 +124,7 @@ pub(crate) async fn open_stream(
     let response = tokio::select! {
         biased;
         response = send_request(RequestBuilder::from_parts(http, request)) => response?,
-        error = wait_for_upload_timeout(client, body_size, silence_timeout) => return Err(error),
+        error = wait_for_upload_timeout(client, "/v1/status", body_size, silence_timeout) => return Err(error),
     };
     let is_end_line_pending = response.headers().contains_key(END_LINE_HEADER)
         || response
@@ -140,11 +141,16 @@ pub(crate) async fn open_stream(
 }
 
 /// Buffers hide the progress of an upload. While it may still be running, a second request shows that the node responds.
-async fn wait_for_upload_timeout(client: &Client, body_size: usize, silence_timeout: Duration) -> Error {
+pub(crate) async fn wait_for_upload_timeout(
+    client: &Client,
+    probe_path: &str,
+    body_size: usize,
+    silence_timeout: Duration,
+) -> Error {
     let upload_deadline = Instant::now() + MAX_UPLOAD_TIME_PER_BYTE * body_size as u32;
     while Instant::now() + UPLOAD_PROBE_INTERVAL < upload_deadline {
         sleep(UPLOAD_PROBE_INTERVAL).await;
-        if let Err(error) = limit_duration(silence_timeout, client.get_status()).await {
+        if let Err(error) = limit_duration(silence_timeout, client.get_json::<IgnoredAny>(probe_path)).await {
             return error;
         }
     }

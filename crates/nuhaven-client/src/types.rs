@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use crate::attributes::UpdateAttributes;
+pub use crate::batch_lines::{BatchAnswer, BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE};
 pub use crate::checkpoint::{AncestorsMark, Checkpoint, LastSeen};
 
 /// `seq >> SEQ_INDEX_BITS` identifies a sender's incarnation.

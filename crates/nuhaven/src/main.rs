@@ -1,6 +1,7 @@
 //! The `nuhaven` binary: the node, its client commands and the authority commands.
 
 mod attributes;
+mod batch;
 mod connection;
 mod history;
 mod inspect;
@@ -52,6 +53,8 @@ enum Command {
     Run(operate::ConfigArguments),
     /// Publish a message and print its id.
     Publish(publish::Arguments),
+    /// Publish the updates of a JSON Lines file in order, and print their ids.
+    Batch(batch::Arguments),
     /// Print deliveries in causal order, from the oldest retained one, until Ctrl-C.
     Subscribe(subscribe::Arguments),
     /// Print the latest update of each sender and subject, unless it is cancelled or expired.
@@ -102,6 +105,7 @@ fn main() -> ExitCode {
         Command::Config(ConfigCommand::Check(arguments)) => operate::check_config(arguments, json),
         Command::Storage(StorageCommand::Verify(arguments)) => operate::verify_storage(arguments, json),
         Command::Publish(arguments) => block_on(publish::run(arguments, json)),
+        Command::Batch(arguments) => block_on(batch::run(arguments, json)),
         Command::Subscribe(arguments) => block_on(subscribe::run(arguments, json)),
         Command::State(arguments) => block_on(state::print_state(arguments, json)),
         Command::Get(arguments) => block_on(inspect::print_message(arguments, json)),

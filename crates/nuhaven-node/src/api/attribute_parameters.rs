@@ -1,7 +1,7 @@
 //! The query parameters that set the signed attributes of an update.
 
 use bytes::Bytes;
-use nuhaven_client::types::{BoundingBox, PayloadEncoding, Priority, UpdateAttributes};
+use nuhaven_client::types::{BatchUpdate, BoundingBox, PayloadEncoding, Priority, UpdateAttributes};
 use nuhaven_client::{PayloadError, expand_payload};
 use nuhaven_formats::DerivedAttributes;
 use nuhaven_proto::message::Attributes;
@@ -43,6 +43,12 @@ impl AttributeParameters {
             file_name: query.take_one("file_name")?,
             payload_encoding: query.take_one("payload_encoding")?,
         })
+    }
+
+    pub fn take_from_line(update: &mut BatchUpdate) -> Self {
+        let BatchUpdate { cancel, priority, bbox, payload_encoding, .. } = *update;
+        let (subject, expires, file_name) = (update.subject.take(), update.expires.take(), update.file_name.take());
+        Self { subject, cancel, expires, priority, bbox, file_name, payload_encoding }
     }
 
     pub fn subject(&self) -> Option<&str> {

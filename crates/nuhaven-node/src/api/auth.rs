@@ -44,7 +44,7 @@ impl Token {
             (&Method::GET | &Method::HEAD, _) if path.starts_with("/v1/outbox/") && !self.has_scope(Scope::Read) => {
                 (Scope::Publish, "publish")
             }
-            (&Method::POST, "/v1/messages") | (&Method::DELETE, _) => (Scope::Publish, "publish"),
+            (&Method::POST, "/v1/messages" | "/v1/batches") | (&Method::DELETE, _) => (Scope::Publish, "publish"),
             (&Method::PUT, "/v1/roster") => (Scope::Admin, "admin"),
             _ => (Scope::Read, "read"),
         };

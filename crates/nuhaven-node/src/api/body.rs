@@ -109,7 +109,7 @@ impl BodyLimit {
         Ok(content)
     }
 
-    fn check_size(self, size: u64, overhead: usize, qualifier: &str) -> ApiResult<()> {
+    pub fn check_size(self, size: u64, overhead: usize, qualifier: &str) -> ApiResult<()> {
         let Self { name, max_size } = self;
         if size <= (max_size + overhead) as u64 {
             return Ok(());

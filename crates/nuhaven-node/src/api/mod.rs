@@ -2,6 +2,7 @@
 
 mod attribute_parameters;
 mod auth;
+mod batches;
 mod body;
 mod deliveries;
 mod derivation;
@@ -106,6 +107,7 @@ pub fn create_router(
     });
     Router::new()
         .route("/v1/messages", post(publish::publish_message))
+        .route("/v1/batches", post(batches::publish_batch))
         .route("/v1/messages/{id}", get(messages::get_message))
         .route("/v1/messages/{id}/payload", get(messages::get_payload))
         .route("/v1/messages/{id}/features", get(documents::get_features))

@@ -16,6 +16,7 @@ use super::{auth, deliveries, documents, feeds, messages, outbox, publish, roste
     info(title = "Nuhaven", description = "Byzantine-tolerant, causally ordered broadcast."),
     paths(
         publish::publish_message,
+        super::batches::publish_batch,
         messages::get_message,
         messages::get_payload,
         documents::get_features,

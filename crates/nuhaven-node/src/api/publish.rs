@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use bytes::Bytes;
 use nuhaven_client::types::{MAX_PUBLISH_TIMEOUT_MS, MessageState, Receipt};
 use nuhaven_proto::engine::{Link, PublishRequest, UpdateState, UpdateStatus};
 use nuhaven_proto::message::{MAX_LINK_COUNT, MAX_PAYLOAD_SIZE, MessageError, OutboxId};
@@ -17,6 +18,7 @@ use super::attribute_parameters::{AttributeParameters, check_payload_encoding};
 use super::body::BodyLimit;
 use super::derivation::derive_from_payload;
 use super::documents::Source;
+use super::headers::create_header_error;
 use super::outbox::create_receipt;
 use super::request::{Query, create_parameter_error, parse_id};
 use super::stream_parameters::parse_time;
@@ -25,7 +27,7 @@ use crate::publishing::PublishOutcome;
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 const MAX_IDEMPOTENCY_KEY_SIZE: usize = 1024;
-const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYLOAD_SIZE };
+pub const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYLOAD_SIZE };
 
 /// Publish a message
 #[utoipa::path(post, path = "/v1/messages",
@@ -60,50 +62,85 @@ pub async fn publish_message(
     body: Body,
 ) -> ApiResult<Response> {
     let links = query.take_all("link");
-    let timeout_ms = query.take_one("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
-    let may_queue = query.take_one("queue")?.unwrap_or(false);
-    let first_attempt: Option<String> = query.take_one("first_attempt")?;
+    let WaitParameters { timeout, may_queue } = WaitParameters::take_from(&mut query)?;
+    let first_attempt = query.take_one("first_attempt")?;
     let should_derive = query.take_one("derive")?.unwrap_or(false);
-    let mut parameters = AttributeParameters::take_from(&mut query)?;
+    let parameters = AttributeParameters::take_from(&mut query)?;
     query.reject_unknown()?;
-    if timeout_ms > MAX_PUBLISH_TIMEOUT_MS {
-        return Err(create_parameter_error(format!(
-            "timeout_ms {timeout_ms} exceeds the limit {MAX_PUBLISH_TIMEOUT_MS}"
-        )));
-    }
-    let mut link_ids = links.iter().map(|text| parse_id("link", text)).collect::<ApiResult<Vec<_>>>()?;
-    let first_attempt_micros = first_attempt.map(|text| parse_time("first_attempt", &text)).transpose()?;
     let content_type = headers.get(header::CONTENT_TYPE).map(|value| value.as_bytes());
     let content_type = String::from_utf8_lossy(content_type.unwrap_or_default()).into_owned();
-    let key = get_idempotency_key(&headers)?;
-    if first_attempt_micros.is_some() && key.is_none() {
-        return Err(create_parameter_error("first_attempt needs the Idempotency-Key of that attempt"));
-    }
+    let key = headers.get("idempotency-key").map(|value| value.as_bytes().to_vec());
+    key.iter().try_for_each(|key| check_key_size("Idempotency-Key", key.len())).map_err(create_header_error)?;
     let payload = PAYLOAD_LIMIT.read_body(&headers, body).await?;
-    check_payload_encoding(parameters.payload_encoding(), &payload).await?;
-    let (start, timeout) = (Instant::now(), Duration::from_millis(timeout_ms));
-    let _protection = caller.connection.protect();
-    let key_hash = key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key));
-    let mut warnings = Vec::new();
-    if should_derive {
-        let encoding = parameters.payload_encoding();
-        let source = Source { payload: payload.clone(), content_type: content_type.clone(), encoding };
-        warnings = derive_from_payload(&api, source, key_hash, &mut parameters, &mut link_ids).await?;
-    }
-    let attributes = parameters.encode()?;
-    let request = PublishRequest {
-        key_hash,
-        bare_key_hash: key.map(KeyHash::from_key),
-        links: resolve_links(&api, link_ids).await?,
-        content_type,
-        attributes,
-        payload,
-        first_attempt_micros,
-        may_queue,
-    };
-    let status = submit_request(&api, request, timeout).await?;
+    let (start, _protection) = (Instant::now(), caller.connection.protect());
+    let input = UpdateInput { links, content_type, key, first_attempt, should_derive, may_queue, parameters, payload };
+    let (request, warnings) = input.into_request(&api, &caller).await?;
+    let outcome = api.handle.call_deferred(move |event_loop, reply| _ = event_loop.publish(request, timeout, reply));
+    let status = convert_outcome(&api, outcome.await.map_err(|_| create_stop_error())?)?;
     api.metrics.record_publish(start.elapsed());
     Ok(respond_with_receipt(Receipt { warnings, ..create_receipt(&api, status) }))
+}
+
+pub struct WaitParameters {
+    pub timeout: Duration,
+    pub may_queue: bool,
+}
+
+impl WaitParameters {
+    pub fn take_from(query: &mut Query) -> ApiResult<Self> {
+        let timeout_ms = query.take_one("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
+        if timeout_ms > MAX_PUBLISH_TIMEOUT_MS {
+            return Err(create_parameter_error(format!(
+                "timeout_ms {timeout_ms} exceeds the limit {MAX_PUBLISH_TIMEOUT_MS}"
+            )));
+        }
+        Ok(Self { timeout: Duration::from_millis(timeout_ms), may_queue: query.take_one("queue")?.unwrap_or(false) })
+    }
+}
+
+/// An update as a request or a line of a batch states it.
+pub struct UpdateInput {
+    pub links: Vec<String>,
+    pub content_type: String,
+    pub key: Option<Vec<u8>>,
+    pub first_attempt: Option<String>,
+    pub should_derive: bool,
+    pub may_queue: bool,
+    pub parameters: AttributeParameters,
+    pub payload: Bytes,
+}
+
+impl UpdateInput {
+    /// Validates the update, and returns the engine's request with the warnings for the publisher.
+    pub async fn into_request(self, api: &Api, caller: &Caller) -> ApiResult<(PublishRequest, Vec<String>)> {
+        let Self { links, content_type, key, first_attempt, should_derive, may_queue, mut parameters, payload } = self;
+        let key = key.as_deref();
+        let mut link_ids = links.iter().map(|text| parse_id("link", text)).collect::<ApiResult<Vec<_>>>()?;
+        let first_attempt_micros = first_attempt.map(|text| parse_time("first_attempt", &text)).transpose()?;
+        if first_attempt_micros.is_some() && key.is_none() {
+            return Err(create_parameter_error("first_attempt needs the Idempotency-Key of that attempt"));
+        }
+        check_payload_encoding(parameters.payload_encoding(), &payload).await?;
+        let key_hash = key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key));
+        let mut warnings = Vec::new();
+        if should_derive {
+            let encoding = parameters.payload_encoding();
+            let source = Source { payload: payload.clone(), content_type: content_type.clone(), encoding };
+            warnings = derive_from_payload(api, source, key_hash, &mut parameters, &mut link_ids).await?;
+        }
+        let attributes = parameters.encode()?;
+        let request = PublishRequest {
+            key_hash,
+            bare_key_hash: key.map(KeyHash::from_key),
+            links: resolve_links(api, link_ids).await?,
+            content_type,
+            attributes,
+            payload,
+            first_attempt_micros,
+            may_queue,
+        };
+        Ok((request, warnings))
+    }
 }
 
 /// Looks up the delivered messages among `ids`, which keeps most reads of the log off the engine thread.
@@ -127,17 +164,21 @@ async fn resolve_links(api: &Api, ids: Vec<MessageId>) -> ApiResult<Vec<Link>> {
     read.await
 }
 
+fn create_unknown_error(cause: &str) -> ApiError {
+    let detail = format!(
+        "{cause} while the update was being written, so it may be sent after a restart; retry with the same \
+         Idempotency-Key"
+    );
+    ApiError::new(500, "outcome_unknown", detail)
+}
+
+pub fn create_stop_error() -> ApiError {
+    create_unknown_error("the node stopped")
+}
+
 /// Every error but a 500 means that nothing is published.
-async fn submit_request(api: &Api, request: PublishRequest, timeout: Duration) -> ApiResult<UpdateStatus> {
-    let create_unknown_error = |cause| {
-        let detail = format!(
-            "{cause} while the update was being written, so it may be sent after a restart; retry with the same \
-             Idempotency-Key"
-        );
-        ApiError::new(500, "outcome_unknown", detail)
-    };
-    let outcome = api.handle.call_deferred(move |event_loop, reply| event_loop.publish(request, timeout, reply)).await;
-    match outcome.map_err(|_| create_unknown_error("the node stopped"))? {
+pub fn convert_outcome(api: &Api, outcome: PublishOutcome) -> ApiResult<UpdateStatus> {
+    match outcome {
         PublishOutcome::Accepted(status) => match (status.state, status.reference) {
             (UpdateState::Failed(cause), None) => Err(cause.into()),
             (UpdateState::Failed(cause), Some(_)) => {
@@ -158,13 +199,9 @@ pub fn respond_with_receipt(receipt: Receipt) -> Response {
     (status, [(header::LOCATION, format!("/v1/messages/{}", receipt.id))], Json(receipt)).into_response()
 }
 
-fn get_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<&[u8]>> {
-    match headers.get("idempotency-key").map(|value| value.as_bytes()) {
-        Some(key) if !(1..=MAX_IDEMPOTENCY_KEY_SIZE).contains(&key.len()) => Err(ApiError::new(
-            400,
-            "invalid_header",
-            format!("Idempotency-Key of {} bytes is outside the range 1 to {MAX_IDEMPOTENCY_KEY_SIZE}", key.len()),
-        )),
-        key => Ok(key),
+pub fn check_key_size(name: &str, size: usize) -> Result<(), String> {
+    if (1..=MAX_IDEMPOTENCY_KEY_SIZE).contains(&size) {
+        return Ok(());
     }
+    Err(format!("{name} of {size} bytes is outside the range 1 to {MAX_IDEMPOTENCY_KEY_SIZE}"))
 }

@@ -104,11 +104,17 @@ impl EventLoop {
     }
 
     /// See [`PublishRequests::submit`].
-    pub fn publish(&mut self, request: PublishRequest, timeout: Duration, reply: oneshot::Sender<PublishOutcome>) {
+    pub fn publish(
+        &mut self,
+        request: PublishRequest,
+        timeout: Duration,
+        reply: oneshot::Sender<PublishOutcome>,
+    ) -> bool {
         if self.shared.storage_failure.get().is_some() {
-            return drop(reply.send(PublishOutcome::StorageFailed));
+            drop(reply.send(PublishOutcome::StorageFailed));
+            return false;
         }
-        self.publish_requests.submit(self.protocol.engine(), self.now, request, timeout, reply);
+        self.publish_requests.submit(self.protocol.engine(), self.now, request, timeout, reply)
     }
 
     /// Makes every waiting publish reply within `timeout`.

@@ -87,10 +87,18 @@ impl<R> Default for PublishRequests<R> {
 }
 
 impl<R> PublishRequests<R> {
-    /// `timeout` is how long the client waits for its links and for the state `saved`.
-    pub fn submit(&mut self, sender: &mut impl Sender, now: Now, request: PublishRequest, timeout: Duration, reply: R) {
+    /// `timeout` is how long the client waits for its links and for the state `saved`. Returns whether the engine has
+    /// accepted the update, so that later requests follow it. Otherwise only the outcome tells.
+    pub fn submit(
+        &mut self,
+        sender: &mut impl Sender,
+        now: Now,
+        request: PublishRequest,
+        timeout: Duration,
+        reply: R,
+    ) -> bool {
         let (deadline, accept_deadline) = (now.monotonic + timeout, now.monotonic + ACCEPT_TIMEOUT);
-        self.try_publish(sender, now, HeldRequest { request, reply, deadline, accept_deadline }, None);
+        self.try_publish(sender, now, HeldRequest { request, reply, deadline, accept_deadline }, None)
     }
 
     /// Call it for each event of a `poll_output`, before [`Self::poll_outcomes`].
@@ -142,17 +150,27 @@ impl<R> PublishRequests<R> {
         [outcome_time, self.held.next_deadline(), self.waiters.next_deadline()].into_iter().flatten().min()
     }
 
-    fn try_publish(&mut self, sender: &mut impl Sender, now: Now, held: HeldRequest<R>, last_cause: Option<HoldCause>) {
+    fn try_publish(
+        &mut self,
+        sender: &mut impl Sender,
+        now: Now,
+        held: HeldRequest<R>,
+        last_cause: Option<HoldCause>,
+    ) -> bool {
         let (time, progress) = (now.monotonic, sender.get_progress());
         let can_hold_until = |deadline| time < deadline && self.held.has_capacity(&held);
         // Before the fence, the engine would queue the request unchecked, and a refusal would become a failed update.
         let is_fencing = progress.state == NodeState::Ready && progress.can_send && !progress.is_history_known;
         if is_fencing && can_hold_until(held.accept_deadline) {
             sender.request_fence();
-            return self.held.insert(HoldCause::Fence, held.accept_deadline, held);
+            self.held.insert(HoldCause::Fence, held.accept_deadline, held);
+            return false;
         }
         let error = match sender.publish(now, held.request.clone()) {
-            Ok(status) => return self.waiters.insert(status, held.deadline, held.accept_deadline, held.reply),
+            Ok(status) => {
+                self.waiters.insert(status, held.deadline, held.accept_deadline, held.reply);
+                return !matches!(status.state, UpdateState::Failed(_));
+            }
             Err(error) => error,
         };
         let hold = match error {
@@ -170,5 +188,6 @@ impl<R> PublishRequests<R> {
             Some((cause, retry_time)) => self.held.insert(cause, retry_time, held),
             None => self.outcomes.push((held.reply, PublishOutcome::Refused(error))),
         }
+        false
     }
 }

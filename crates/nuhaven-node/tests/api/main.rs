@@ -2,6 +2,7 @@
 
 mod aliases;
 mod attributes;
+mod batches;
 mod catch_up;
 mod checkpoints;
 mod current_state;

@@ -15,7 +15,7 @@ fn every_documented_route_exists_and_checks_its_token() {
     let node = &network.nodes[0];
     let document: serde_json::Value = node.get("/openapi.json").expect_json(200);
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 24);
+    assert_eq!(paths.len(), 25);
     for (path, operations) in paths {
         let path = path.replace("{id}", UNKNOWN_ID);
         for method in operations.as_object().unwrap().keys() {

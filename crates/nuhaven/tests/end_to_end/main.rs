@@ -4,6 +4,7 @@
 
 mod aliases;
 mod attributes;
+mod batches;
 mod carriers;
 mod commands;
 mod consumers;
