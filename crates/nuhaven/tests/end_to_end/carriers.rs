@@ -7,7 +7,7 @@ use rustix::process::Signal;
 
 use crate::support::{Process, Testnet, select_node, wait_until};
 
-const EXAMPLE_PREFIXES: [&str; 2] = ["tests/release-0.6.0/released_", "../../examples/"];
+const EXAMPLE_PREFIXES: [&str; 2] = ["tests/release-0.6.0/released_", "tests/release-0.7.0/standalone_"];
 
 fn create_example(testnet: &Testnet, prefix: &str, name: &str) -> Command {
     let mut command = Command::new(format!("{}/{prefix}{name}", env!("CARGO_MANIFEST_DIR")));

@@ -1,14 +1,19 @@
-//! The programs in `examples/`.
+//! The curl example, and the Python examples of release 0.7.0, which users have copied. `python/tests` has the present ones.
 
 use std::{fs, net::TcpListener, process::Command};
 
 use crate::support::{Process, Testnet, wait_until};
 
+fn get_path(name: &str) -> String {
+    let prefix = if name.ends_with(".py") { "tests/release-0.7.0/standalone_" } else { "../../examples/" };
+    format!("{}/{prefix}{name}", env!("CARGO_MANIFEST_DIR"))
+}
+
 #[test]
 fn curl_and_python_examples_publish_and_fail_over() {
     let testnet = Testnet::start(10);
     let create_command = |name: &str| {
-        let mut command = Command::new(format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR")));
+        let mut command = Command::new(get_path(name));
         command.env("NUHAVEN_TOKEN", &testnet.nodes[0].token);
         command
     };
@@ -46,7 +51,7 @@ fn python_subscriber_prints_messages_with_any_content_type_and_characters() {
     fs::write(testnet.resolve_path("note"), b"\x1b.J\x1bNA").unwrap();
     testnet.spawn_client(0, "publish note --content-type text/plain;charset=iso-2022-jp-2").expect_success();
     let node = &testnet.nodes[0];
-    let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/subscribe.py"));
+    let mut command = Command::new(get_path("subscribe.py"));
     command.arg(&node.api).arg(node.config.with_file_name("read.token")).env("PYTHONIOENCODING", "ascii");
     let mut subscriber = Process::spawn(&mut command, b"");
     wait_until("subscribe.py prints or exits", || {
@@ -64,7 +69,7 @@ fn examples_ignore_proxy_variables() {
         let mut command = Command::new("env");
         command.args(["-u", "no_proxy", "-u", "NO_PROXY"]).env("NUHAVEN_TOKEN", &node.token);
         command.env("http_proxy", format!("http://{}", proxy.local_addr().unwrap()));
-        command.arg(format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR"))).arg(&node.api);
+        command.arg(get_path(name)).arg(&node.api);
         command.args((name == "subscribe.py").then(|| node.config.with_file_name("read.token")));
         let example = Process::spawn(&mut command, b"closed");
         wait_until("the example prints", || {
@@ -78,7 +83,7 @@ fn examples_ignore_proxy_variables() {
 fn repeated_commands_with_first_attempt_publish_one_update() {
     let (testnet, time) = (Testnet::start(1), jiff::Timestamp::now().to_string());
     let run_example = |time: &str| {
-        let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/publish.py"));
+        let mut command = Command::new(get_path("publish.py"));
         command
             .env("NUHAVEN_TOKEN", &testnet.nodes[0].token)
             .env("IDEMPOTENCY_KEY", "python")
@@ -96,7 +101,7 @@ fn repeated_commands_with_first_attempt_publish_one_update() {
 #[test]
 fn examples_refuse_plain_http_beyond_loopback() {
     for name in ["curl.sh", "publish.py", "subscribe.py"] {
-        let mut command = Command::new(format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR")));
+        let mut command = Command::new(get_path(name));
         // The port is invalid, so not even a faulty example opens a connection.
         command.env("NUHAVEN_TOKEN", "token").args(["http://localhost.invalid:port", "/dev/null"]);
         Process::spawn(&mut command, b"").expect_failure("unencrypted");
@@ -121,7 +126,7 @@ fn python_subscriber_stays_in_the_federation_of_a_node_that_has_pruned() {
 
 /// Publishes "incident" in the first federation and "exercise" in the second, and lists a node of each.
 fn subscribe_to_both(testnets: &[Testnet; 2]) -> Process {
-    let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/subscribe.py"));
+    let mut command = Command::new(get_path("subscribe.py"));
     for (testnet, payload) in testnets.iter().zip([b"incident", b"exercise"]) {
         testnet.publish_message(0, payload);
         command.arg(&testnet.nodes[0].api).arg(testnet.nodes[0].config.with_file_name("read.token"));

@@ -80,7 +80,7 @@ fn assert_subscribers_get_gap(testnet: &Testnet, node_indexes: &[usize], expecte
     }
     assert_eq!(lines, Vec::from_iter((0..MESSAGE_COUNT).map(|index| (index, expected_gap.contains(&index)))));
 
-    let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/subscribe.py"));
+    let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.7.0/standalone_subscribe.py"));
     for node in node_indexes.iter().map(|&index| &testnet.nodes[index]) {
         command.arg(&node.api).arg(node.config.with_file_name("read.token"));
     }

@@ -1,0 +1,118 @@
+"""Deliveries from any of several nodes, in causal order, without a gap or a repeat."""
+
+import logging
+import math
+import time
+from collections.abc import Iterator, Sequence
+from datetime import timedelta
+from pathlib import Path
+from types import TracebackType
+from typing import Self
+
+import msgspec
+
+from . import _native
+from .checkpoint_file import CheckpointFile
+from .client import Client, FilePath
+from .documents import NO_FILTER, Filter, Record
+
+SAVE_INTERVAL_SECONDS = 0.1
+WARNING_INTERVAL_SECONDS = 60
+LOGGER = logging.getLogger("nuhaven")
+RECORD_DECODER: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record, strict=False)
+
+
+class Subscription:
+    """An iterator of records that reconnects and fails over. Use it in a `with` statement, on one thread at a time."""
+
+    def __init__(
+        self,
+        clients: Client | Sequence[Client],
+        filter: Filter = NO_FILTER,
+        *,
+        checkpoint: str | None = None,
+        checkpoint_file: FilePath | None = None,
+        accept_gap: bool = False,
+    ) -> None:
+        """Start after `checkpoint_file` if it exists, else after `checkpoint`, else at the oldest retained record.
+
+        `checkpoint_file` is kept up to date. If every node has pruned unseen records, iteration raises NodeError with
+        the code "pruned", or with `accept_gap` yields gaps.
+        """
+        clients = [clients] if isinstance(clients, Client) else clients
+        self._file = None if checkpoint_file is None else CheckpointFile(Path(checkpoint_file))
+        self._save_time = 0.0
+        self._warning_times: dict[str, float] = {}
+        self._native: _native.Subscription | None = None
+        try:
+            start = None if self._file is None else self._file.load_checkpoint()
+            if start is None and checkpoint is not None:
+                start = checkpoint.encode()
+            natives = [client._get_native() for client in clients]
+            self._native = _native.Subscription(natives, start, msgspec.json.encode(filter), accept_gap)
+        except BaseException:
+            self._close(is_current_handled=False)
+            raise
+
+    @property
+    def checkpoint(self) -> str | None:
+        """JSON that covers every record returned so far, and is valid at every node. None before the first connection.
+
+        Store it in the transaction that holds the effects of those records, and each takes effect exactly once.
+        """
+        checkpoint = self._get_native().encode_checkpoint(True)
+        return None if checkpoint is None else checkpoint.decode()
+
+    def poll_record(self, timeout: float = math.inf) -> Record | None:
+        """Return the next record, or None after `timeout` seconds. The previous record then counts as handled."""
+        native, deadline = self._get_native(), time.monotonic() + timeout
+        while True:
+            wait_seconds = min(max(deadline - time.monotonic(), 0), SAVE_INTERVAL_SECONDS)
+            record, warning = native.poll_event(timedelta(seconds=wait_seconds))
+            now = time.monotonic()
+            if self._file is not None and now >= self._save_time:
+                self._file.save_checkpoint(native.encode_checkpoint(False))
+                self._save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
+            if record is not None:
+                return RECORD_DECODER.decode(record)
+            if warning is not None:
+                self._log_warning(warning, now)
+            if now >= deadline:
+                return None
+
+    def close(self) -> None:
+        """Save `checkpoint_file` with every record returned so far, and disconnect."""
+        self._close(is_current_handled=True)
+
+    def __iter__(self) -> Iterator[Record]:
+        while (record := self.poll_record()) is not None:
+            yield record
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self, exception_type: type[BaseException] | None, exception: BaseException | None, trace: TracebackType | None
+    ) -> None:
+        """After an exception, `checkpoint_file` omits the record that was being handled."""
+        self._close(is_current_handled=exception_type is None)
+
+    def _close(self, is_current_handled: bool) -> None:
+        native, file, self._native, self._file = self._native, self._file, None, None
+        if file is not None:
+            try:
+                file.save_checkpoint(None if native is None else native.encode_checkpoint(is_current_handled))
+            finally:
+                file.close()
+
+    def _get_native(self) -> _native.Subscription:
+        if self._native is None:
+            raise ValueError("the subscription is closed")
+        return self._native
+
+    def _log_warning(self, warning: str, now: float) -> None:
+        min_time = now - WARNING_INTERVAL_SECONDS
+        self._warning_times = {text: log_time for text, log_time in self._warning_times.items() if log_time > min_time}
+        if warning not in self._warning_times:
+            self._warning_times[warning] = now
+            LOGGER.warning("%s", warning)

@@ -1,0 +1,85 @@
+"""A federation of node processes on loopback. NUHAVEN_BINARY selects another binary than the debug build."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import nuhaven
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = os.environ.get("NUHAVEN_BINARY", str(REPOSITORY / "target/debug/nuhaven"))
+TIMEOUT_SECONDS = 90
+PORT_BLOCK_SIZE = 100
+
+
+def wait_until(description: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout of {TIMEOUT_SECONDS} s while waiting until {description}")
+        time.sleep(0.02)
+
+
+def run_command(*arguments: str | Path) -> str:
+    """Run `nuhaven` with `arguments`, and return its output."""
+    return subprocess.run([BINARY, *arguments], check=True, stdout=subprocess.PIPE, text=True, timeout=90).stdout
+
+
+class Node:
+    def __init__(self, url: str, config_file: Path, roster_file: Path) -> None:
+        self.url, self.config_file, self.roster_file = url, config_file, roster_file
+        self.token_file = config_file.with_name("publish.token")
+        self.client = nuhaven.Client(url, token_file=self.token_file, roster_file=roster_file)
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start_process(self) -> None:
+        with self.config_file.with_name("node.log").open("ab") as log_file:
+            self._process = subprocess.Popen([BINARY, "run", "--config", self.config_file], stderr=log_file)
+
+    def kill_process(self) -> None:
+        if self._process is not None:
+            self._process.kill()
+            self._process.wait()
+
+    def count_unsaved(self) -> int:
+        return int(
+            json.loads(run_command("status", "--json", "--config", self.config_file))["buffers"]["outbox_messages"]
+        )
+
+    def is_ready(self) -> bool:
+        try:
+            return self.client.get_status().state == "ready"
+        except nuhaven.NodeError:
+            return False
+
+
+@contextlib.contextmanager
+def start_federation(node_count: int, edit_directory: Callable[[Path], None] = lambda _: None) -> Iterator[list[Node]]:
+    """Yield ready nodes. `edit_directory` is called before they start."""
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "testnet"
+        base_port = reserve_ports(stack)
+        run_command("testnet", "--init-only", f"--nodes={node_count}", f"--base-port={base_port}", "--dir", directory)
+        edit_directory(directory)
+        entries = json.loads((directory / "testnet.json").read_text())["nodes"]
+        nodes = [Node(entry["api"], Path(entry["config"]), directory / "roster.bin") for entry in entries]
+        for node in nodes:
+            stack.callback(node.kill_process)
+            node.start_process()
+        wait_until("every node is ready", lambda: all(node.is_ready() for node in nodes))
+        yield nodes
+
+
+def reserve_ports(stack: contextlib.ExitStack) -> int:
+    """Return the first port of a block below the ephemeral range. Nodes use that port only for UDP."""
+    for base_port in range(30_000, 32_000, PORT_BLOCK_SIZE):
+        with contextlib.suppress(OSError):
+            stack.enter_context(socket.create_server(("127.0.0.1", base_port)))
+            return base_port
+    raise OSError("no free port block")

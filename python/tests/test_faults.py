@@ -1,0 +1,53 @@
+"""Batches and subscriptions while nodes are killed."""
+
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from local_federation import TIMEOUT_SECONDS, start_federation, wait_until
+from nuhaven import Delivery, PublishError, Subscription
+
+# More than one request holds.
+UPDATE_COUNT = 9000
+
+
+class FaultTest(unittest.TestCase):
+    def test_updates_arrive_once_and_in_order_while_the_nodes_of_publisher_and_subscriber_are_killed(self) -> None:
+        texts = [str(index) for index in range(UPDATE_COUNT)]
+        received: list[tuple[str | None, str]] = []
+        with start_federation(10) as nodes, ThreadPoolExecutor() as executor:
+            publishing = executor.submit(nodes[0].client.publish_batch, texts, timeout=TIMEOUT_SECONDS)
+            checkpoint = None
+            # Each subscription starts at node 1. Node 0 is killed during the first request, which waits for all its updates.
+            for kill_count, end_count, victim in [(1, 2000, nodes[0]), (3000, UPDATE_COUNT, nodes[1])]:
+                with Subscription([nodes[1].client, nodes[2].client], checkpoint=checkpoint) as subscription:
+                    while len(received) < end_count:
+                        record = subscription.poll_record(TIMEOUT_SECONDS)
+                        assert isinstance(record, Delivery), record
+                        received.append((record.text, record.id))
+                        if len(received) == kill_count:
+                            victim.kill_process()
+                            if victim is nodes[0]:
+                                self.assertFalse(publishing.done())
+                                victim.start_process()
+                    checkpoint = subscription.checkpoint
+            expected = [(text, receipt.id) for text, receipt in zip(texts, publishing.result(), strict=True)]
+            self.assertTrue(received == expected, "the records differ from the receipts")
+            with Subscription(nodes[3].client, checkpoint=checkpoint) as subscription:
+                last = nodes[0].client.publish("last", timeout=TIMEOUT_SECONDS)
+                self.assertEqual(subscription.poll_record(TIMEOUT_SECONDS), nodes[3].client.get_message(last.id))
+            self.assertEqual(nodes[0].client.get_receipts(last.id).unreachable, ["node-0001"])
+
+    def test_error_after_a_lost_response_has_what_a_retry_needs(self) -> None:
+        with start_federation(2) as (node, other_node), ThreadPoolExecutor() as executor:
+            other_node.kill_process()
+            publishing = executor.submit(node.client.publish_batch, ["a", "b"], timeout=5)
+            wait_until("both are pending", lambda: node.count_unsaved() == 2)
+            node.kill_process()
+            error = publishing.exception()
+            assert isinstance(error, PublishError), error
+            self.assertTrue(error.is_outcome_unknown and all(update.first_attempt for update in error.remaining))
+
+            node.start_process()
+            other_node.start_process()
+            receipts = node.client.publish_batch([*error.remaining, "c"], timeout=TIMEOUT_SECONDS)
+            self.assertEqual(node.client.list_history(), [node.client.get_message(receipt.id) for receipt in receipts])
