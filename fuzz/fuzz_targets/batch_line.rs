@@ -1,7 +1,11 @@
 //! A line of `POST /v1/batches`.
 #![no_main]
 
-use nuhaven_client::types::BatchUpdate;
+#[expect(dead_code, reason = "only the parser is used")]
+#[path = "../../crates/nuhaven-client/src/batch_lines.rs"]
+mod batch_lines;
+
+use batch_lines::BatchUpdate;
 
 const PREFIXES: [&str; 4] = ["", r#"{"payload":""#, r#"{"bbox":["#, r#"{"priority":"urgent","bbox":""#];
 

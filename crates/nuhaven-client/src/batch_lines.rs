@@ -1,12 +1,11 @@
-//! The JSON Lines of `POST /v1/batches` and of its response.
+//! The JSON Lines of `POST /v1/batches`. A fuzz target includes this file.
 
 use bytes::Bytes;
+use nuhaven_proto::message::{BoundingBox, PayloadEncoding, Priority};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
 use utoipa::ToSchema;
-
-use crate::types::{BoundingBox, PayloadEncoding, Priority, Problem, Receipt};
 
 /// Half of an outbox.
 pub const MAX_BATCH_LINE_COUNT: usize = nuhaven_proto::MAX_OUTBOX_MESSAGES / 2;
@@ -63,14 +62,6 @@ impl BatchUpdate {
         }
         serde_json::from_slice(line).map_err(|error| error.to_string().replace(" at line 1 column ", " at column "))
     }
-}
-
-/// The answer to one line.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(untagged)]
-pub enum BatchAnswer {
-    Accepted(Receipt),
-    Refused { error: Problem },
 }
 
 fn serialize_base64<S: Serializer>(payload: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {

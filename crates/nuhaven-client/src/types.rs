@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use crate::attributes::UpdateAttributes;
-pub use crate::batch_lines::{BatchAnswer, BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE};
+pub use crate::batch_lines::{BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE};
 pub use crate::checkpoint::{AncestorsMark, Checkpoint, LastSeen};
 
 /// `seq >> SEQ_INDEX_BITS` identifies a sender's incarnation.
@@ -89,6 +89,14 @@ pub struct Receipt {
     /// What `derive=true` could not do, such as link an alert that the node lacks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
+}
+
+/// The answer to one line of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum BatchAnswer {
+    Accepted(Receipt),
+    Refused { error: Problem },
 }
 
 /// The names of the active members, in the order of the roster, by their own statements about one message.
