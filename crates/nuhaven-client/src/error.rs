@@ -33,6 +33,9 @@ pub enum Error {
     Failed { id: String, problem: Box<Problem> },
     #[error("the response is not from a compatible Nuhaven node: {0}")]
     InvalidResponse(String),
+    /// Too few of the listed nodes answer or agree.
+    #[error("{0}")]
+    Unconfirmed(String),
     /// One payload cannot be compressed or expanded within the limits.
     #[error(transparent)]
     InvalidPayload(#[from] crate::PayloadError),
@@ -78,9 +81,11 @@ impl Error {
             Self::Transport(error) => !is_tls_error(error),
             Self::OutcomeUnknown { cause, .. } => cause.is_transient(),
             Self::Silent(_) | Self::StreamClosed | Self::Truncated | Self::Pending(_) => true,
-            Self::InvalidArgument(_) | Self::InvalidResponse(_) | Self::InvalidPayload(_) | Self::Failed { .. } => {
-                false
-            }
+            Self::InvalidArgument(_)
+            | Self::InvalidResponse(_)
+            | Self::Unconfirmed(_)
+            | Self::InvalidPayload(_)
+            | Self::Failed { .. } => false,
         }
     }
 }

@@ -24,6 +24,7 @@ mod batch;
 mod batch_lines;
 mod checkpoint;
 mod client;
+pub mod confirmed;
 mod error;
 mod filter;
 mod payload;

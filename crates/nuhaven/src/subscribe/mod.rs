@@ -6,6 +6,7 @@ mod consumer;
 mod end;
 mod output_file;
 mod pipe;
+mod source;
 mod start;
 mod terminal;
 
@@ -13,8 +14,8 @@ use std::{path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{FutureExt, future::OptionFuture};
-use nuhaven_client::types::{Checkpoint, Heartbeat, NodeState, StreamLine};
-use nuhaven_client::{Event, Subscription, SubscriptionOptions};
+use nuhaven_client::types::{Heartbeat, NodeState, StreamLine};
+use nuhaven_client::{Event, SubscriptionOptions};
 use tokio::time::sleep;
 
 use crate::connection::NodeArguments;
@@ -24,8 +25,9 @@ use crate::signals::listen_for_shutdown;
 use checkpoint::{CheckpointFile, Position};
 use consumer::Consumer;
 use end::Remainder;
+use source::{ConfirmationArguments, Extent, Source};
+use start::is_pruned;
 pub use start::warn_if_incomplete;
-use start::{get_end_checkpoint, get_start_checkpoint, is_pruned};
 
 /// Time that the consumer has to take its current record after SIGINT or SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,6 +56,8 @@ pub struct Arguments {
     #[arg(long)]
     accept_gap: bool,
     #[command(flatten)]
+    confirmations: ConfirmationArguments,
+    #[command(flatten)]
     filter: FilterArguments,
     #[command(flatten)]
     fields: FieldArguments,
@@ -62,42 +66,14 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
-    let Arguments { checkpoint, command, last, no_follow, limit, accept_gap, filter, fields, node } = arguments;
+    let Arguments { checkpoint, command, last, no_follow, limit, accept_gap, confirmations, filter, fields, node } =
+        arguments;
     let file = checkpoint.map(CheckpointFile::open).transpose()?;
     ensure!(
         file.is_none() || !filter.has_age(),
         "with --checkpoint, --since and --until need an RFC 3339 time; an age would skip messages between two runs"
     );
     let (clients, filter) = (node.connect_all()?, filter.into_filter());
-    let mut counted_log = None;
-    let mut checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
-        // Without `federation`, a subscription would skip the pruned messages silently.
-        (Some(mut checkpoint), _) if checkpoint == Checkpoint::default() => {
-            checkpoint.federation = get_end_checkpoint(&clients).await?.checkpoint.federation;
-            checkpoint
-        }
-        (Some(checkpoint), _) => checkpoint,
-        (None, Some(record_count)) => {
-            let (checkpoint, log) =
-                get_start_checkpoint(&clients, record_count, &filter, fields.aliases, !no_follow).await?;
-            counted_log = Some(log);
-            checkpoint
-        }
-        (None, None) => Checkpoint::default(),
-    };
-    if checkpoint != Checkpoint::default() {
-        checkpoint.narrow_filter(&filter)?;
-    }
-    let end = match &counted_log {
-        _ if !no_follow => None,
-        Some(log) => Some(log.get_end()),
-        None => Some(get_end_checkpoint(&clients).await?),
-    };
-    if let Some(end) = end.as_ref().map(|end| &end.checkpoint).filter(|end| end.entries().next().is_none()) {
-        // No stream is opened for an empty log, but the next run must continue from here.
-        checkpoint.federation = checkpoint.federation.take().or_else(|| end.federation.clone());
-    }
-    let mut remainder = end.map(Remainder::new);
     let options = SubscriptionOptions {
         payload: !fields.no_payload,
         header: fields.header,
@@ -105,13 +81,21 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         accept_gap,
         ..SubscriptionOptions::default()
     };
-    let mut subscription = Subscription::new(clients.clone(), checkpoint.clone(), options.clone());
+    let saved_checkpoint = file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten();
+    let extent = Extent { saved_checkpoint, last_count: last, with_aliases: fields.aliases, follow: !no_follow };
+    let (mut subscription, end, mut counted_log) = if confirmations.confirmation_count.is_some() {
+        let (source, end) = Source::open_confirmed(confirmations, &node, extent, &options).await?;
+        (source, end, None)
+    } else {
+        Source::open_failover(&clients, extent, &options).await?
+    };
+    let mut remainder = end.map(Remainder::new);
     let mut reporter = HealthReporter { options, warnings: Vec::new() };
     // Otherwise the default signal action ends the process, even while a write to stdout blocks.
     let handles_signals = file.is_some() || command.is_some();
     let mut consumer = Consumer::new(command, file.as_ref())?;
     let mut shutdown = pin!(OptionFuture::from(handles_signals.then(listen_for_shutdown).transpose()?));
-    let mut position = Position::new(checkpoint, file);
+    let mut position = Position::new(subscription.checkpoint().clone(), file);
 
     let forward_records = async {
         let (mut delivery_count, mut is_stopping) = (0, false);
@@ -119,6 +103,10 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
             if let Some(remainder) = &mut remainder
                 && remainder.may_be_empty(position.checkpoint())
             {
+                // One node's statement must not change a confirmed checkpoint.
+                if matches!(subscription, Source::Confirmed(_)) {
+                    break;
+                }
                 let mut compacted = position.checkpoint().clone();
                 let is_empty = position.save_during(remainder.confirm_empty(&mut compacted, &reporter.options)).await?;
                 position.update_checkpoint(|checkpoint| *checkpoint = compacted);
@@ -137,19 +125,21 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                     let Some(advanced) = OptionFuture::from(skip).await.flatten() else {
                         bail!("{error}; pass --accept-gap to continue after the gap");
                     };
-                    subscription = Subscription::new(clients.clone(), advanced.clone(), reporter.options.clone());
+                    subscription = Source::new_failover(&clients, advanced.clone(), &reporter.options);
                     position.update_checkpoint(|checkpoint| *checkpoint = advanced);
                     continue;
                 }
                 event => event.map_err(|error| anyhow!("{error}"))?,
             };
             // A subscription leaves a node only for a healthy one, but the node of `end` may be the only one with its records.
-            if let (Event::Heartbeat(Heartbeat { state, lag_ms }), Some(Remainder { end, .. })) = (&event, &remainder)
+            if let (Some(Event::Heartbeat(Heartbeat { state, lag_ms })), Some(Remainder { end, .. })) =
+                (&event, &remainder)
+                && let Source::Failover(subscription) = &mut subscription
                 && !reporter.options.is_healthy(*state, *lag_ms)
             {
                 subscription.switch_node(end.client.url());
             }
-            let Some(record) = reporter.handle_event(event) else {
+            let Some(record) = event.and_then(|event| reporter.handle_event(event)) else {
                 if position.checkpoint() != subscription.checkpoint() {
                     position.update_checkpoint(|checkpoint| checkpoint.clone_from(subscription.checkpoint()));
                 }
@@ -179,7 +169,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
 }
 
 /// Flushes standard output if the next event has not arrived yet.
-async fn read_event(subscription: &mut Subscription) -> Result<nuhaven_client::Result<Event>> {
+async fn read_event(subscription: &mut Source) -> Result<nuhaven_client::Result<Option<Event>>> {
     if let Some(result) = subscription.next_event().now_or_never() {
         return Ok(result);
     }

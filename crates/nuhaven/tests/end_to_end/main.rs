@@ -7,6 +7,7 @@ mod attributes;
 mod batches;
 mod carriers;
 mod commands;
+mod confirmations;
 mod consumers;
 mod credentials;
 mod current_state;
