@@ -2,8 +2,9 @@
 //!
 //! A key is written as a prefix that names its kind and format version, then the key and a 4-byte checksum in hex.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::Arc};
 
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Serialize};
 
@@ -53,12 +54,14 @@ impl FromStr for PublicKeys {
 #[derive(Clone)]
 pub struct NodeKey {
     seed: [u8; 32],
-    signing: ed25519_zebra::SigningKey,
+    /// Signing is a bulk publisher's largest cost, and this library is the faster one. See `journal/batches.md`.
+    signing: Arc<Ed25519KeyPair>,
 }
 
 impl NodeKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self { seed, signing: blake3::derive_key("nuhaven 1 signing key", &seed).into() }
+        let signing = Ed25519KeyPair::from_seed_unchecked(&blake3::derive_key("nuhaven 1 signing key", &seed));
+        Self { seed, signing: Arc::new(signing.expect("any 32 bytes are a seed")) }
     }
 
     /// Parses the content of a key file.
@@ -73,7 +76,7 @@ impl NodeKey {
 
     pub fn public_keys(&self) -> PublicKeys {
         PublicKeys {
-            signing: ed25519_zebra::VerificationKey::from(&self.signing).into(),
+            signing: self.signing.public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes"),
             transport: curve25519_dalek::MontgomeryPoint::mul_base_clamped(self.transport_secret()).0,
         }
     }
@@ -87,7 +90,7 @@ impl NodeKey {
     }
 
     pub fn sign(&self, bytes: &[u8]) -> [u8; 64] {
-        self.signing.sign(bytes).into()
+        self.signing.sign(bytes).as_ref().try_into().expect("an Ed25519 signature has 64 bytes")
     }
 }
 
