@@ -1,0 +1,31 @@
+# Confirmations
+
+## Problem
+
+A signature shows who wrote a record, but not that a node has sent all records. In the agency trial a mock server dropped one, and `subscribe` exited 0. A crew on a slow link must be able to read a filtered stream without trusting one operator.
+
+## Options for the order
+
+Any `K` nodes include an honest one, so `K` equal copies prove a delivery. The order is the hard part, because a checkpoint stores one `seq` per chain: printing a record too early skips its predecessor for good.
+
+| Option | Verdict |
+|---|---|
+| Print at the `K`-th copy | A liar omits P and sends R. With one fast honest node, R passes P |
+| Follow `prev` | On a filtered stream, most predecessors are not sent |
+| Print what heads the queues of `K` nodes | Honest nodes order concurrent records differently, so it deadlocks |
+| Wait for every signed predecessor that any node has sent | A liar sends a real record outside the filter, and blocks its sender forever |
+| **Decide each sender's lowest open record (kept)** | A node that has sent a later `seq` has voted against it. Among `2K - 1` answers one side has `K`. A copy counts only once the links that the same node has sent are decided |
+
+A dependency through records that the filter skips is invisible in the signed data. It keeps its order among honest nodes, but a liar can swap it. With two honest orders X, Y and Y, X and one silent node, a client cannot tell who lies, so no rule can do better.
+
+## Details
+
+- Only the copy that completes `K` keeps its payload. A window of whole records could deadlock between two nodes that caught up in different orders.
+- A gap is a vote too. If a liar's omission and an honest gap add up to `K`, the record becomes an explicit gap, not a silent loss.
+- The checkpoint passes skipped records as far as `K` streams have. `ancestors` marks are one node's statement, and are not adopted.
+- A copy without its payload verifies, so the reader checks that too.
+
+## Tests
+
+500 seeded histories, with a liar that omits, adds, replaces and reorders records and claims gaps. The first version failed one: a liar that sent a false record and a gap over it got a gap printed. A node's gap now counts only if it has not sent the record.
+The end-to-end tests put an editing proxy in front of a real node. The latency on a link of 2 Mbit/s at peak was not measured.
