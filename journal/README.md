@@ -65,6 +65,9 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [deployment-faults](deployment-faults.md) | Defaults, reloads and limits outside the engine |
 | [client-failover](client-failover.md) | Checkpoints |
 | [subscriber-acknowledgement](subscriber-acknowledgement.md) | When a record counts as seen |
+| [receipts](receipts.md) | Asking every member on demand |
+| [batches](batches.md) | Ordered bulk publishing, and the Python package |
+| [confirmations](confirmations.md) | Reading from several nodes without trusting one |
 | [console-feed](console-feed.md) | The console's list |
 | [packaging](packaging.md) | The systemd unit |
 

@@ -78,6 +78,14 @@ class Client:
         """Ask every member whether it has delivered a message. At the node's rate limit, wait for up to 10 s."""
         return msgspec.json.decode(self._get_native().get_receipts(id), type=DeliveryReceipts)
 
+    def get_state(self, filter: Filter = NO_FILTER, *, provisional: bool = False) -> list[Delivery]:
+        """Return the latest update of each sender and subject that matches `filter`, unless it is cancelled or expired.
+
+        A node whose state may be outdated raises NodeError with the code "state_incomplete", unless `provisional`.
+        """
+        entries = self._get_native().get_state(msgspec.json.encode(filter), provisional)
+        return msgspec.json.decode(entries, type=list[Delivery], strict=False)
+
     def list_history(self, filter: Filter = NO_FILTER, *, limit: int = 20) -> list[Record]:
         """Return the newest `limit` records that match `filter`, oldest first."""
         records = self._get_native().list_history(msgspec.json.encode(filter), limit)

@@ -86,6 +86,14 @@ impl Client {
         })
     }
 
+    fn get_state(&self, python: Python<'_>, filter: &[u8], is_provisional: bool) -> PyResult<Vec<u8>> {
+        let options = self.create_stream_options(filter)?;
+        block_on(python, async {
+            self.read_records(self.http.read_state(&options, is_provisional).await.map_err(convert_error)?.entries)
+                .await
+        })
+    }
+
     fn list_history(&self, python: Python<'_>, filter: &[u8], record_count: u64) -> PyResult<Vec<u8>> {
         let options = self.create_stream_options(filter)?;
         block_on(python, async {

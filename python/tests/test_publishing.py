@@ -67,6 +67,13 @@ class PublishingTest(unittest.TestCase):
             self.client.publish_batch(raised.exception.remaining, timeout=60)
         self.assertEqual(self.list_texts("beds"), ["a", "b", "c"])
 
+    def test_state_has_the_latest_update_of_each_subject_nearby(self) -> None:
+        changes = [("a", 10, "closed"), ("b", 10, "closed"), ("c", 50, "closed"), ("a", 10, "one lane")]
+        updates = [Update(text, subject=f"bridge/{name}", bbox=(west, 0, west + 1, 1)) for name, west, text in changes]
+        self.client.publish_batch([*updates, Update(subject="bridge/b", cancel=True)], timeout=60)
+        entries = self.client.get_state(Filter(subjects=["bridge/*"], near=(0.5, 10.5, 30_000)))
+        self.assertEqual([(entry.subject, entry.text) for entry in entries], [("bridge/a", "one lane")])
+
     def test_receipts_name_every_member(self) -> None:
         message_id, names = self.client.publish("Evacuate", timeout=60).id, ["node-0000", "node-0001", "node-0002"]
         wait_until("every member has it", lambda: self.client.get_receipts(message_id).delivered == names)

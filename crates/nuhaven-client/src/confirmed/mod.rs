@@ -165,6 +165,8 @@ impl ConfirmedSubscription {
             match self.tally.take_decision() {
                 Some(Decision::Delivery(mut delivery)) => {
                     delivery.header.take_if(|_| !self.options.header);
+                    // It is unsigned, and only a liar sets it on this stream.
+                    delivery.leaves_filter = false;
                     self.checkpoint.advance(delivery.sender_id, delivery.get_origin_seq());
                     return Ok(Some(ConfirmedEvent::Delivery(delivery)));
                 }
