@@ -1,0 +1,28 @@
+# Batches and the Python package
+
+## Problem
+
+In the agency trial, Python published 28 updates per second in order, or 1,400 with 15 inversions in 8,000. The shipped subscriber had 207 lines, stored no checkpoint and verified nothing. The target is 10,000 ordered updates of 1 KiB per second from one Python client.
+
+## The request
+
+| Option | Verdict |
+|---|---|
+| Each line is independent | After a 429 for one line, its retry would follow later lines |
+| All or nothing | The engine would need a reservation of quota and outbox, and an undo for signed updates |
+| **Stop at the first refusal (kept)** | The published lines are a prefix, so the client sends the rest |
+| One call to the engine thread per line | A busy engine reads its jobs once per batch of 20 ms |
+| One call for all lines | 8,192 signatures would stop votes for about 0.4 s |
+| **Groups of 512 lines (kept)** | A line that the engine holds, for a link, the fence or an overload, ends its group and is awaited |
+
+By default the client sends a request only after the previous one is saved. Pending updates can be lost with a disk, and a request that passed them would leave a hole in the order. `wait=False` gives that up.
+
+## The package
+
+| Option | Verdict |
+|---|---|
+| Pure Python | Installs anywhere, but repeats failover, retries, the roster's format and the checks of a record: about 1,000 lines that have had dozens of bugs |
+| **A binding of `nuhaven-client` with PyO3 (kept)** | One implementation. Building takes cargo and about 10 CPU minutes; one `abi3` wheel serves every Python version |
+
+Documents cross the boundary as JSON, and msgspec converts them to typed classes. A single `publish` is a batch of one line, so there is one retry path.
+The native subscription keeps a second checkpoint that lags by one record, because a copy of 3,000 entries per record would cost more than the record.
