@@ -28,4 +28,5 @@ A dependency through records that the filter skips is invisible in the signed da
 ## Tests
 
 500 seeded histories, with a liar that omits, adds, replaces and reorders records and claims gaps. The first version failed one: a liar that sent a false record and a gap over it got a gap printed. A node's gap now counts only if it has not sent the record.
-The end-to-end tests put an editing proxy in front of a real node. The latency on a link of 2 Mbit/s at peak was not measured.
+The end-to-end tests put an editing proxy in front of a real node. Replaying 41,243 records from three nodes took 18.4 s against 2.8 s from one without verification, in one run on a busy machine: each copy is parsed and verified by itself, on one thread.
+The latency on a link of 2 Mbit/s at peak was not measured.

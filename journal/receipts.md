@@ -33,6 +33,8 @@ Only the kept one was built.
 |---|---|---|---|---|
 | 160 | 3.58 s | 0 | 0 | 23 s, 0.2 GB |
 | 400 | 3.65 s | 0 | 1 | 107 s, 1.0 GB |
+| 1,000 | 3.85 s | 0 | 0 | 505 s, 4.5 GB |
 
-The duration is the deadline, because the killed members never answer. **3,000 members were not simulated**: their start alone would take far more than the 10 CPU minutes that were available.
-A unit test of the component at 3,000 members, without a network, shows the pacing and the deadline of 4.5 s. Not measured: the asker's CPU time for about 2,500 new sessions, and a survey under load.
+The duration is the deadline, because the killed members never answer. With four real nodes that all answer, a request took 0.1 s. **3,000 members were not simulated**: by the rows above, that takes about 50 CPU minutes, and 10 were available.
+A unit test of the component at 3,000 members, without a network, shows the pacing and the deadline of 4.5 s. The sessions existed already, because every start fences with all members.
+Not measured: a survey that must open its sessions, and one under load.
