@@ -117,3 +117,7 @@ They lost their time waiting for payloads. At 2,000/s no node stands out, becaus
 - **That a node logs each change of its state.** A status request could hide one, so 14 to 20% of the times of readiness are missing. That is fixed.
 
 On 30 nodes with spare CPU and a vote interval of 300 ms, the three vote rounds took 347, 310 and 307 ms: one interval each, whatever the round trip. Three intervals are therefore the least that shared hosts can show.
+
+## Scale model, with coded stripes
+
+**Question.** Do real CPUs and networks keep the simulated result of the coded stripes, and how do they compare with the trees on the same hosts?
