@@ -17,7 +17,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [overload](overload.md) | The following mode and flow control under overload |
 | [engine-components](engine-components.md) | Components instead of controllers, and the fair order |
 | [scale-model](scale-model.md) | Holes, queries and the send window under attack on real hosts |
-| [time-table](time-table.md) | Where the time goes at full size |
+| [time-table](time-table.md) | Where the time goes at full size and in the scale model |
 | [tip-binding](tip-binding.md) | Binding votes to ids with per-link tags instead of group hashes |
 | [vote-tag-bounds](vote-tag-bounds.md) | The margin that short tags cost |
 | [threshold-search](threshold-search.md) | Computing the thresholds at every start |

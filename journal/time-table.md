@@ -121,3 +121,55 @@ On 30 nodes with spare CPU and a vote interval of 300 ms, the three vote rounds 
 ## Scale model, with coded stripes
 
 **Question.** Do real CPUs and networks keep the simulated result of the coded stripes, and how do they compare with the trees on the same hosts?
+
+**Answer.** No. On these hosts neither holds 2,000 updates/s, and under the brief's mix the stripes deliver a third less than the trees. The stripes hold 1,000/s, with a p99 of 2.4 s.
+
+One run per column, on the same 85 of 88 four-core hosts; a calibration left out three. The stripes are those of f2b608f9, and the trees those of 0.7.0. The network and the command are as above, with
+`--nodes 512 --full-quorums --byzantine-hosts 13 --vote-interval-ms 200 --batch-interval-ms 25`. The load began after all fences. The last two runs lasted 30 s and drained for 8 s.
+The crash was `--faults crash --fault-fraction 0.05 --fault-at 30 --fault-duration 4`.
+
+| | Trees, mix | Stripes, mix | Stripes, `mixed`, crash | Stripes, `silent` | Stripes, mix, 1,000/s |
+|---|---|---|---|---|---|
+| Elapsed; limit, s | Unfinished; 60.3 | Unfinished; 60.3 | Unfinished; 60.3 | Unfinished; 30.3 | 32.5; 30.3 |
+| Updates at every node, of 120,784 in 60 s and about half as many in 30 s | 120,222 | 88,976 | 50,659 | 58,954 | All 29,985 |
+| Goodput, per second | 1,674 | 1,124 | 800 | 1,478 | 954 |
+| p50, p99 at the last node, s; the limit is 0.32 | 4.1, 18.0 | 11.5, never | 19.2, never | 4.8, never | **1.39, 2.43** |
+| Violations of totality and liveness; there were no others | 853 | 41,047 | 167,598 | 6,233 | 0 |
+| CPU per delivery, µs | 149 | 202 | 250 | 160 | 197 |
+| Packets received per node and second | 3,576 | 4,435 | 4,481 | 3,940 | 4,729 |
+| Ingress, egress ratio | 1.52, 2.42 | 1.79, 2.72 | 2.45, 3.60 | 1.61, 2.50 | 1.93, 2.74 |
+| **Phases, s: 50% of the nodes, 90%, last** | | | | | |
+| Fence | 7.0, 11.2, 12.4 | 10.2, 14.2, 16.0 | 7.1, 11.1, 12.5 | 6.8, 11.4, 12.2 | 8.8, 13.0, 16.3 |
+| Drain | Never | Never | Never | Never | 2.38, 2.44, 2.47 |
+| Recovery | | | 2.1, 3.4, 5.3 | | |
+| **Typical update, s: 50%, 90%, last** | | | | | |
+| Payload held | 0.5, 0.8, 1.8 | 3.2, 4.1, 8.9 | 2.7, 4.1, 8.2 | 0.4, 0.7, 3.8 | 0.27, 0.32, 0.51 |
+| Echo | 0.9, 1.3, 3.1 | 3.2, 5.3, 10.3 | 2.8, 6.0, 8.9 | 0.5, 1.0, 4.2 | 0.28, 0.33, 0.77 |
+| Ready | 1.6, 1.8, 3.2 | 5.2, 6.0, 10.8 | 5.1, 6.7, 9.2 | 1.3, 1.4, 4.4 | 0.61, 0.65, 1.14 |
+| Delivered | 2.7, 2.9, 3.6 | 7.1, 7.3, 11.5 | 7.1, 7.3, 9.2 | 2.3, 2.5, 4.6 | 1.05, 1.08, 1.31 |
+| Client | 2.7, 3.0, 3.9 | 7.1, 7.3, 11.5 | 7.1, 7.4, 10.3 | 2.4, 2.6, 4.8 | 1.07, 1.11, 1.40 |
+| Client, slowest 1% of the updates | 14.4, 14.4, 14.5 | Never | Never | 9.6, 10.2, 13.6 | 1.36, 1.43, 2.30 |
+| **Time of the first 90% / last 10%, %** | | | | | |
+| Engine thread computing | 24 / 22 | 23 / 22 | 24 / 24 | 24 / 25 | 19 / 23 |
+| Engine thread waiting for a CPU | 44 / 59 | 43 / 58 | 40 / 58 | 36 / 58 | 20 / 48 |
+| Engine thread waiting for input | 33 / 19 | 33 / 20 | 37 / 18 | 41 / 17 | 61 / 29 |
+| Disk | 24 / 30 | 25 / 30 | 22 / 30 | 21 / 26 | 19 / 38 |
+| Uplink sending | 64 / 22 | 58 / 19 | 61 / 28 | 66 / 32 | 44 / 42 |
+| Following | 0 / 42 | 1 / 69 | 3 / 48 | 0 / 41 | 0 / 2 |
+| Host: tunnels and interrupts | 34 / 35 | 34 / 33 | 35 / 34 | 33 / 32 | 35 / 32 |
+| Host: stolen | 8 / 13 | 9 / 16 | 8 / 15 | 9 / 17 | 4 / 19 |
+| Host: idle | 15 / 7 | 15 / 7 | 17 / 7 | 18 / 6 | 31 / 11 |
+| Updates whose last node had a slower host, % | 46 | 63 | 78 | 89 | 78 |
+
+![Latency at the last node](../docs/figures/latency-distribution.svg)
+
+![What an update waits for](../docs/figures/waits.svg)
+
+- **At 2,000/s the hosts are busy, even with silent attackers.** A vote round takes 510 ms instead of 225, at the same five frames per second and with short queues in the nodes. A host then sends about 90 MB/s, which
+  [filled its tunnels](full-scale.md#the-hosts-network) in earlier runs, so the time is probably lost there and in the wait for a CPU. The simulator has no queue that nodes share.
+- **Under the mix, the stripes lose their time at the senders.** An update waits 3.7 s for its signature on average, against 0.17 s with trees, and 17,857 publishes found a full outbox. The typical payload takes 3.2 s to the median
+  node, and 0.45 s with silent attackers. The send window probably reacts to the slow decisions; that was not traced. Each node also requested 640 shards per second, and 2,000 at worst.
+- **At 1,000/s most nodes wait, and the rest is the tail.** Three vote rounds take 0.78 of the median node's 1.07 s. From 90% of the nodes to the last takes another 0.29 s, and 0.87 s for the slowest 1%, mostly on hosts with stolen time.
+- **The attackers' hosts were up to 98% busy**, so the attacks may have been weaker, and their relaying slower, than in the simulator.
+
+The order of work stays: fewer packets and bytes per node, then a send window that tolerates slow decisions, then the vote interval. Whether a node with a core and a link of its own meets the target is still known only from simulations.
