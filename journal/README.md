@@ -46,6 +46,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [key-horizon](key-horizon.md) | Keys expire early, and the node knows since when it has them all |
 | [storage-write-path](storage-write-path.md) | CPU time per write |
 | [attributes](attributes.md) | Signed attributes, their index, and the order of urgent updates |
+| [current-state](current-state.md) | The latest update of each subject: its files, limits and fetch |
 | [storage-indexes](storage-indexes.md) | Indexes whose memory does not grow with history |
 | [storage-recovery](storage-recovery.md) | Telling a torn write from damage |
 | [storage-sectors](storage-sectors.md) | Log format 2: sectors, clocks and full disks |

@@ -43,7 +43,7 @@ pub fn format_atom_prefix(federation: &str, updated: Timestamp) -> String {
 }
 
 impl FeedEntry {
-    /// The link is relative to `/v1/feeds/`.
+    /// Its links, to the alert and to the console, are relative to `/v1/feeds/`.
     pub fn format_atom_entry(&self, alert: &Alert) -> Vec<u8> {
         let info = alert.infos.first();
         let titles = info.into_iter().flat_map(|info| [&info.headline, &info.event]).chain([&self.subject]);
@@ -78,9 +78,13 @@ impl FeedEntry {
             writer.create_element("author").write_inner_content(|writer| write_text(writer, "name", &self.sender))?;
             let subject = replace_invalid_characters(&self.subject);
             writer.create_element("category").with_attribute(("term", subject.as_str())).write_empty()?;
-            let href = format!("../messages/{}/payload", self.message_id);
-            let attributes = [("rel", "alternate"), ("type", CAP_MEDIA_TYPE), ("href", href.as_str())];
-            writer.create_element("link").with_attributes(attributes).write_empty().map(drop)
+            let id = &self.message_id;
+            let links =
+                [(CAP_MEDIA_TYPE, format!("../messages/{id}/payload")), ("text/html", format!("../../#message={id}"))];
+            links.iter().try_for_each(|(media_type, href)| {
+                let attributes = [("rel", "alternate"), ("type", media_type), ("href", href)];
+                writer.create_element("link").with_attributes(attributes).write_empty().map(drop)
+            })
         });
         result.expect("writing to a Vec cannot fail");
         [writer.into_inner(), b"\n".to_vec()].concat()

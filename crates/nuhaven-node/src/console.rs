@@ -53,6 +53,7 @@ const SCRIPTS: &[Asset] = include_scripts![
     "quote",
     "receipts",
     "search",
+    "state",
     "storage",
     "thread",
     "title"

@@ -92,7 +92,7 @@ export async function getRecords(...request) {
     if ("id" in line) records.push(line);
   }
   const endCursor = headers.get("Nuhaven-End-Cursor") ?? undefined;
-  return { lines, records, endCursor, responseLength: text.length };
+  return { lines, records, headers, endCursor, responseLength: text.length };
 }
 
 /**

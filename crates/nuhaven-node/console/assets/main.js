@@ -10,6 +10,7 @@ import { focusElement, preserveFocus } from "./focus.js";
 import { formatCount } from "./format.js";
 import { runHealthMonitor } from "./health.js";
 import { countUnconfirmedCopies, followUpdate, hasOnlyCopy, runOutboxMonitor } from "./outbox.js";
+import { StateView } from "./state.js";
 import { Thread } from "./thread.js";
 
 const signInForm = getElement("sign-in", HTMLFormElement);
@@ -17,6 +18,10 @@ const signInForm = getElement("sign-in", HTMLFormElement);
 let feed;
 /** @type {Thread | undefined} */
 let thread;
+/** @type {StateView | undefined} */
+let stateView;
+/** The URL fragment of the view of the current state, if the open thread was opened from there. */
+let stateFragment = "";
 /** @type {Element | null} Had the focus when the thread opened. */
 let threadOpener = null;
 /** @type {string[]} */
@@ -26,24 +31,31 @@ function parseFragment() {
   return new URLSearchParams(location.hash.slice(1));
 }
 
-/** A thread covers the feed, which keeps its filter and scroll offset. */
+/** A thread or the current state covers the feed, which keeps its filter and scroll offset. */
 function renderRoute() {
   const parameters = parseFragment();
   const [id, filter] = [parameters.get("message"), parseFilter(parameters)];
-  const hadThread = thread !== undefined;
+  const [hadThread, hadState] = [thread !== undefined, stateView !== undefined];
+  stateView?.stopPolling();
+  stateView = !id && parameters.get("view") === "state" ? new StateView(parameters) : undefined;
+  if (!id) stateFragment = stateView ? location.hash : "";
+  getElement("state-view", HTMLElement).hidden = !stateView;
   if (!hadThread) threadOpener = document.activeElement;
   thread?.stopPolling();
   thread = id ? new Thread(id) : undefined;
   getElement("thread-view", HTMLElement).hidden = !thread;
-  if (!feed || (!thread && String(filter) !== String(feed.filter))) {
+  if (!feed || (!thread && !stateView && String(filter) !== String(feed.filter))) {
     feed?.stopPolling();
-    feed = new Feed(filter);
+    feed = new Feed(stateView ? new URLSearchParams() : filter);
   }
   renderFilter(feed.filter);
-  getElement("close-thread", HTMLAnchorElement).href = `#${feed.filter}`;
+  getElement("close-thread", HTMLAnchorElement).href = stateFragment || `#${feed.filter}`;
+  getElement("close-state", HTMLAnchorElement).href = `#${feed.filter}`;
   selectPanel("updates");
   if (thread) focusElement(getElement("close-thread", HTMLAnchorElement));
-  else if (hadThread) {
+  else if (stateView) {
+    if (!hadState) focusElement(getElement("close-state", HTMLAnchorElement));
+  } else if (hadThread || hadState) {
     const feedView = getElement("feed-view", HTMLElement);
     focusElement(feedView.contains(threadOpener) ? threadOpener : feedView);
   }

@@ -1,6 +1,7 @@
 // Draws GeoJSON geometries that the node has validated. There is no base map, so the page loads nothing.
 
 /** @import { Geometry, Position } from "./types.js" */
+/** @typedef {{ geometries: Geometry[], className?: string, link?: { href: string, title: string } }} Layer */
 /** @typedef {{ points: Position[], lines: Position[][], polygons: Position[][][] }} Shapes */
 
 import { createElement } from "./dom.js";
@@ -16,28 +17,48 @@ const MIN_SPAN_DEGREES = 0.002;
  * @param {number[]} [bbox] West, south, east and north, which decides on which side of the antimeridian shapes are.
  */
 export function renderMap(geometries, bbox) {
-  /** @type {Shapes} */
-  const shapes = { points: [], lines: [], polygons: [] };
-  for (const geometry of geometries) addShapes(geometry, shapes);
-  const positions = [shapes.points, ...shapes.lines, ...shapes.polygons.flat()].flat();
-  if (positions.length === 0) return undefined;
-  const { project, center, kilometersPerUnit } = createProjection(positions, bbox);
+  return renderLayers([{ geometries }], bbox);
+}
+
+/**
+ * Like `renderMap`, with later layers on top.
+ * @param {Layer[]} layers
+ * @param {number[]} [bbox]
+ * @param {Position[]} [frame] The map fits these instead of the shapes.
+ */
+export function renderLayers(layers, bbox, frame) {
+  const shapeLayers = layers.flatMap((layer) => {
+    /** @type {Shapes} */
+    const shapes = { points: [], lines: [], polygons: [] };
+    for (const geometry of layer.geometries) addShapes(geometry, shapes);
+    const positions = [shapes.points, ...shapes.lines, ...shapes.polygons.flat()].flat();
+    return positions.length > 0 ? [{ ...layer, shapes, positions }] : [];
+  });
+  if (shapeLayers.length === 0) return undefined;
+  const fitted = frame ?? shapeLayers.flatMap(({ positions }) => positions);
+  const { project, center, kilometersPerUnit } = createProjection(fitted, bbox);
   const formatPath = (/** @type {Position[]} */ path) => (path.length > 0 ? `M${path.map(project).join("L")}` : "");
   // With outer rings and holes in opposite directions, overlapping polygons stay filled.
   const formatRing = (/** @type {Position[]} */ ring, /** @type {number} */ index) =>
     formatPath(isClockwise(ring) === (index === 0) ? ring : ring.toReversed());
-  const paths = {
-    polygons: shapes.polygons.flatMap((rings) => rings.map(formatRing)),
-    lines: shapes.lines.map(formatPath),
-    points: shapes.points.map((point) => `M${project(point)}h0`),
-  };
+  const groups = shapeLayers.map(({ shapes, className = "", link }) => {
+    const paths = Object.entries({
+      polygons: shapes.polygons.flatMap((rings) => rings.map(formatRing)),
+      lines: shapes.lines.map(formatPath),
+      points: shapes.points.map((point) => `M${project(point)}h0`),
+    }).map(([kind, parts]) => createSvgElement("path", { class: kind, d: parts.join("") }));
+    if (!link) return createSvgElement("g", { class: className }, ...paths);
+    // A list has the same links for the keyboard.
+    const attributes = { class: className, href: link.href, tabindex: -1 };
+    return createSvgElement("a", attributes, createSvgElement("title", {}, link.title), ...paths);
+  });
   const scaleKilometers = 10 ** Math.floor(Math.log10((kilometersPerUnit * WIDTH) / 2));
   const scaleLabel = scaleKilometers < 1 ? `${Math.round(scaleKilometers * 1000)} m` : `${scaleKilometers} km`;
   const caption = `Around ${formatDegrees(center[1], "NS")}, ${formatDegrees(center[0], "EW")}`;
   const svg = createSvgElement(
     "svg",
     { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Map of the shapes, with north at the top" },
-    ...Object.entries(paths).map(([kind, parts]) => createSvgElement("path", { class: kind, d: parts.join("") })),
+    ...groups,
     createSvgElement("path", { class: "scale", d: `M6,${HEIGHT - 4}h${scaleKilometers / kilometersPerUnit}` }),
     createSvgElement("text", { x: 6, y: HEIGHT - 8 }, scaleLabel),
   );

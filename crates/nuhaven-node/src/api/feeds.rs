@@ -5,9 +5,12 @@ use std::{collections::VecDeque, sync::Arc};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use http_body_util::LengthLimitError;
+use http_range_header::parse_range_header;
 use nuhaven_client::expand_payload;
 use nuhaven_formats::feed::{self, ATOM_MEDIA_TYPE, FeedEntry};
 use nuhaven_formats::{CAP_MEDIA_TYPE, Document, GEOJSON_MEDIA_TYPE, decode_text};
@@ -19,11 +22,13 @@ use super::documents::Source;
 use super::request::Query;
 use super::state::EntryReader;
 use super::stream_parameters::FilterParameters;
-use super::{Api, ApiResult, Caller};
+use super::{Api, ApiError, ApiResult, Caller};
 use crate::stream::encode::{get_content_type, get_member_name, to_timestamp};
 
 /// One turn at the parser converts entries until it has this much output, or has expanded this much input.
 const TURN_SIZE: usize = 64 << 10;
+/// Of a feed whose size or ranges a client requests.
+const MAX_FILE_SIZE: usize = 16 << 20;
 
 /// Appends the text of one entry, whose payload is `content` and parses as the document.
 type WriteEntry = fn(&mut Vec<u8>, &FeedEntry, &[u8], Option<Document>);
@@ -75,7 +80,11 @@ pub async fn get_map_feed(
     State(api): State<Arc<Api>>,
     Extension(caller): Extension<Caller>,
     query: Query,
+    method: Method,
+    request_headers: HeaderMap,
 ) -> ApiResult<Response> {
+    let is_file_request = method == Method::HEAD || request_headers.contains_key(header::RANGE);
+    let _lease = api.memory.reserve_bytes(&caller, if is_file_request { MAX_FILE_SIZE } else { 0 })?;
     let reader = EntryReader::open(api, caller, query, None).await?;
     let write_entry: WriteEntry = |output, entry, content, document| {
         let is_text = entry.content_type.get(..5).is_some_and(|prefix| prefix.eq_ignore_ascii_case("text/"));
@@ -89,7 +98,37 @@ pub async fn get_map_feed(
     // No comma precedes the first feature.
     let features = stream_entries(reader, write_entry)
         .map_ok(move |text| text.slice(usize::from(std::mem::take(&mut is_first))..));
-    Ok((headers, create_body(feed::GEOJSON_PREFIX.to_owned(), features, feed::GEOJSON_SUFFIX)).into_response())
+    let body = create_body(feed::GEOJSON_PREFIX.to_owned(), features, feed::GEOJSON_SUFFIX);
+    if is_file_request {
+        return Ok((headers, respond_with_range(body, &request_headers).await?).into_response());
+    }
+    Ok((headers, body).into_response())
+}
+
+/// GDAL opens a URL like a file: it asks for the size, and then for ranges. Each request produces the whole feed.
+async fn respond_with_range(body: Body, request_headers: &HeaderMap) -> ApiResult<Response> {
+    let content = axum::body::to_bytes(body, MAX_FILE_SIZE).await.map_err(|error| {
+        let cause = error.into_inner();
+        if cause.is::<LengthLimitError>() {
+            let detail =
+                format!("the feed exceeds max_file_size {MAX_FILE_SIZE}; add a filter, or use GET without Range");
+            return ApiError::new(413, "payload_too_large", detail);
+        }
+        ApiError::new(503, "state_incomplete", cause)
+    })?;
+    let (size, tag) = (content.len() as u64, format!("\"{}\"", blake3::hash(&content)));
+    let is_unchanged = request_headers.get(header::IF_RANGE).is_none_or(|value| *value == tag);
+    let requested = request_headers.get(header::RANGE).filter(|_| is_unchanged).and_then(|value| value.to_str().ok());
+    let ranges = requested.and_then(|text| parse_range_header(text).and_then(|ranges| ranges.validate(size)).ok());
+    let headers = [(header::ETAG, tag), (header::ACCEPT_RANGES, "bytes".to_owned())];
+    Ok(match ranges.as_deref() {
+        Some([range]) => {
+            let content_range = [(header::CONTENT_RANGE, format!("bytes {}-{}/{size}", range.start(), range.end()))];
+            let part = Bytes::copy_from_slice(&content[*range.start() as usize..=*range.end() as usize]);
+            (StatusCode::PARTIAL_CONTENT, headers, content_range, part).into_response()
+        }
+        _ => (headers, content).into_response(),
+    })
 }
 
 /// An error aborts the response, so that no reader takes a part of the feed for all of it.

@@ -50,6 +50,21 @@ fn feeds_show_the_current_state_and_no_document_breaks_them() {
     let properties = ["sender", "source_sender", "source_Expires", "list"].map(|name| &forged["properties"][name]);
     assert_eq!(json!(properties), json!(["node-0000", "police", 1, "[[1]]"]));
 
+    let path = "/v1/feeds/current.geojson";
+    let (content, head) =
+        (node.get(path).expect_status(200).bytes().unwrap(), node.request(Method::HEAD, path).expect_status(200));
+    assert_eq!(head.headers()["content-length"], content.len().to_string());
+    let request_range =
+        || node.get(path).header("range", "bytes=100-9999999").header("if-range", &head.headers()["etag"]);
+    let part = request_range().expect_status(206);
+    assert_eq!(part.headers()["content-range"], format!("bytes 100-{}/{}", content.len() - 1, content.len()));
+    assert_eq!(
+        (part.headers()["content-type"].to_str().unwrap().to_owned(), part.bytes().unwrap()),
+        (GEOJSON_MEDIA_TYPE.to_owned(), content.slice(100..))
+    );
+    publish_update(node, "subject=road&cancel=true");
+    request_range().expect_status(200);
+
     let response = node.get("/v1/feeds/cap.atom").expect_status(200);
     assert_eq!(response.headers()["content-type"], "application/atom+xml");
     let feed = response.text().unwrap();

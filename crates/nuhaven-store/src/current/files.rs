@@ -52,10 +52,13 @@ struct BlockHeader {
 }
 
 /// The next block of the last file.
+#[derive(Default)]
 pub struct BlockBuilder {
     file_number: u32,
     offset: u32,
-    data: Vec<u8>,
+    data: Vec<Bytes>,
+    data_size: u32,
+    data_hasher: crc32fast::Hasher,
     changes: Vec<u8>,
 }
 
@@ -68,28 +71,24 @@ impl BlockBuilder {
         postcard::to_io(change, &mut self.changes).expect("writing to a Vec cannot fail");
     }
 
-    pub fn add_message(&mut self, notes: &EntryNotes, header: &Header, payload: &[u8]) -> EntryLocation {
-        let start = self.data.len();
-        postcard::to_io(notes, &mut self.data).expect("writing to a Vec cannot fail");
-        self.data.extend_from_slice(header.bytes());
-        self.data.extend_from_slice(payload);
-        self.locate_data(start)
+    pub fn add_message(&mut self, notes: &EntryNotes, header: &Header, payload: Bytes) -> EntryLocation {
+        let buffer = Vec::with_capacity(size_of::<EntryNotes>() + header.bytes().len());
+        let mut prefix = postcard::to_extend(notes, buffer).expect("writing to a Vec cannot fail");
+        prefix.extend_from_slice(header.bytes());
+        self.add_data([prefix.into(), payload])
     }
 
-    /// Adds the intact bytes of another location.
-    pub fn add_copy(&mut self, bytes: &[u8]) -> EntryLocation {
-        self.data.extend_from_slice(bytes);
-        self.locate_data(self.data.len() - bytes.len())
-    }
-
-    fn locate_data(&self, start: usize) -> EntryLocation {
-        let (bytes, offset) = (&self.data[start..], self.offset + (PREFIX_SIZE + start) as u32);
-        EntryLocation {
-            file_number: self.file_number,
-            offset,
-            size: bytes.len() as u32,
-            checksum: crc32fast::hash(bytes),
+    /// Adds the concatenation of `chunks` without copying it.
+    pub fn add_data(&mut self, chunks: impl IntoIterator<Item = Bytes>) -> EntryLocation {
+        let (start, mut hasher) = (self.data_size, crc32fast::Hasher::new());
+        for chunk in chunks {
+            hasher.update(&chunk);
+            self.data_hasher.update(&chunk);
+            self.data_size += chunk.len() as u32;
+            self.data.push(chunk);
         }
+        let (offset, size) = (self.offset + PREFIX_SIZE as u32 + start, self.data_size - start);
+        EntryLocation { file_number: self.file_number, offset, size, checksum: hasher.finalize() }
     }
 }
 
@@ -198,7 +197,7 @@ impl Files {
             self.sync_last_file(file_system)?;
             (file_number, size) = (file_number + 1, 0);
         }
-        let mut block = BlockBuilder { file_number, offset: size as u32, data: Vec::new(), changes: Vec::new() };
+        let mut block = BlockBuilder { file_number, offset: size as u32, ..BlockBuilder::default() };
         if size == 0 {
             add_statuses(&mut block);
         }
@@ -216,10 +215,10 @@ impl Files {
             BlockHeader { format_version: FORMAT_VERSION, cursor: (cursor.tag, cursor.position), first_file_number };
         let mut metadata = postcard::to_stdvec(&header).expect("the header has only numbers");
         metadata.extend_from_slice(&block.changes);
-        let fields =
-            [block.data.len() as u32, metadata.len() as u32, crc32fast::hash(&block.data)].map(u32::to_le_bytes);
+        let fields = [block.data_size, metadata.len() as u32, block.data_hasher.finalize()].map(u32::to_le_bytes);
         let checksum = compute_checksum(fields.as_flattened(), &metadata);
-        let chunks = [[fields.as_flattened(), &checksum.to_le_bytes()].concat(), block.data, metadata].map(Bytes::from);
+        let prefix = Bytes::from([fields.as_flattened(), &checksum.to_le_bytes()].concat());
+        let chunks = Vec::from_iter([prefix].into_iter().chain(block.data).chain([metadata.into()]));
         file_system.write_chunks(FileId::State(block.file_number), block.offset.into(), &chunks)?;
         let size: usize = chunks.iter().map(Bytes::len).sum();
         self.sizes.insert(block.file_number, u64::from(block.offset) + size as u64);

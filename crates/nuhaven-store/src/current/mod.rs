@@ -2,13 +2,14 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `table` | The index, in memory |
+//! | `table`, `entries` | The index, in memory |
 //! | `files` | The changes of the index and the entries' messages, on disk |
 //! | `transaction` | The rules |
 //! | `updater` | Reads the log, syncs and compacts |
 //! | `transitions` | What a filtered follower needs to learn that an entry has left its filter |
 //! | `peers` | The engine's view, and the answers to other members' fetches |
 
+mod entries;
 mod files;
 mod peers;
 mod table;
@@ -105,12 +106,13 @@ impl CurrentState {
             let table = self.reader.shared.current_table.read();
             for (&sender, table) in table.senders.iter().filter(|(sender, _)| filter.admits_sender(**sender)) {
                 selection.incomplete_senders.extend(table.status.last_missing.map(|_| sender));
-                let matches = (table.entries.values()).filter(|entry| {
+                let matches = (table.entries.iter_unordered()).filter(|entry| {
                     unix_micros < entry.expires_micros && filter.admits_entry(&entry.subject, &entry.summary)
                 });
                 let to_selected = |seq, location| SelectedEntry { slot: Slot { sender, seq }, location };
                 selection.entries.extend(matches.map(|entry| to_selected(entry.seq, entry.location)));
             }
+            selection.entries.sort_unstable_by_key(|entry| entry.slot);
             Ok(selection)
         })
     }
@@ -150,7 +152,7 @@ impl CurrentState {
     fn read_slot(&self, slot: Slot) -> Result<Option<(u64, Delivery)>, ReadError> {
         let shared = &self.reader.shared;
         self.use_updater(|updater, rosters| {
-            let find_location = |table: &Table| Some(table.senders.get(&slot.sender)?.entries.get(&slot.seq)?.location);
+            let find_location = |table: &Table| Some(table.senders.get(&slot.sender)?.entries.get(slot.seq)?.location);
             let Some(location) = ({ find_location(&shared.current_table.read()) }) else { return Ok(None) };
             let bytes = read_range(&*shared.file_system, location.file_number, location.get_range())?;
             let entry = bytes.filter(|bytes| location.is_intact(bytes)).as_ref().and_then(decode_entry);
@@ -164,7 +166,7 @@ impl CurrentState {
     /// Finds the original of an entry, in time linear in their number. It reads no file, and may lag behind the log.
     pub fn find_by_id(&self, id: MessageId) -> Option<MessageRef> {
         self.reader.shared.current_table.read().senders.iter().find_map(|(&sender, table)| {
-            let entry = table.entries.values().find(|entry| entry.id == id)?;
+            let entry = table.entries.iter_unordered().find(|entry| entry.id == id)?;
             Some(MessageRef { slot: Slot { sender, seq: entry.seq }, id })
         })
     }

@@ -33,7 +33,8 @@ impl<F: FnMut(StateJob) + Send> StateStore for EngineStateStore<F> {
             return SenderUsage { payload_sizes: vec![None; subjects.len()], ..SenderUsage::default() };
         };
         let mut size = sender_table.size;
-        sender_table.iter_expired(unix_micros).for_each(|seq| size -= sender_table.entries[&seq].get_size());
+        let expired = sender_table.iter_expired(unix_micros).filter_map(|seq| sender_table.entries.get(seq));
+        expired.for_each(|entry| size -= entry.get_size());
         let get_payload_size = |subject: &&str| {
             let entry = sender_table.find_entry(table.hasher.hash_subject(subject))?;
             (unix_micros < entry.expires_micros).then_some(entry.payload_size.into())
@@ -104,8 +105,9 @@ impl CurrentState {
                     status if status.last_partial >= Some(first) => Completeness::Partial,
                     _ => Completeness::Complete,
                 };
-                let entries = table.into_iter().flat_map(|table| table.entries.range(first..=range.last));
-                let entries = entries.map(|(&seq, entry)| ListedEntry { seq, id: entry.id, size: entry.message_size });
+                let entries = table.into_iter().flat_map(|table| table.entries.iter_range(first..=range.last));
+                let entries =
+                    entries.map(|entry| ListedEntry { seq: entry.seq, id: entry.id, size: entry.message_size });
                 let entries = entries.take(get_listing_size(ranges.len())).collect();
                 Some(Listing { completeness, end: get_recorded_end(&self.reader, sender), entries })
             };

@@ -4,12 +4,14 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
+use compact_str::CompactString;
 use foldhash::{HashMap, HashSet};
 use nuhaven_proto::current_state::StateSize;
 use nuhaven_proto::message::{AttributeValues, BoundingBox, Header, Priority};
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq};
 use serde::{Deserialize, Serialize};
 
+use super::entries::Entries;
 use super::files::EntryLocation;
 use crate::Filter;
 use crate::index::terms::{Clause, Term, compute_type_and_time_terms};
@@ -18,7 +20,8 @@ use crate::index::terms::{Clause, Term, compute_type_and_time_terms};
 pub struct IndexEntry {
     pub seq: Seq,
     pub id: MessageId,
-    pub subject: Box<str>,
+    /// A short one is inline, so a scan does not leave the entry.
+    pub subject: CompactString,
     pub expires_micros: u64,
     pub payload_size: u32,
     /// That of the encoded original.
@@ -53,13 +56,16 @@ impl Summary {
 pub struct IndexFilter<'a> {
     filter: &'a Filter,
     clauses: Vec<Clause>,
+    /// Excludes most entries without computing a distance.
+    near_bounds: Option<BoundingBox>,
 }
 
 impl<'a> IndexFilter<'a> {
     pub fn new(filter: &'a Filter) -> Self {
         let Filter { content_types, since_micros, until_micros, .. } = filter.clone();
         let term_filter = Filter { content_types, since_micros, until_micros, ..Filter::default() };
-        Self { filter, clauses: Clause::list_for_filter(&term_filter) }
+        let near_bounds = filter.attributes.near.map(|circle| circle.compute_bounding_box());
+        Self { filter, clauses: Clause::list_for_filter(&term_filter), near_bounds }
     }
 
     pub fn admits_sender(&self, sender: MemberId) -> bool {
@@ -70,7 +76,9 @@ impl<'a> IndexFilter<'a> {
         let has_term =
             |clause: &Clause| clause.ranges.iter().any(|range| terms.iter().any(|term| range.contains(term)));
         let values = AttributeValues { subject: Some(subject), priority, bbox, ..AttributeValues::default() };
-        self.clauses.iter().all(has_term) && self.filter.attributes.matches(&values)
+        self.near_bounds.zip(bbox).is_none_or(|(bounds, bbox)| bounds.intersects(&bbox))
+            && self.clauses.iter().all(has_term)
+            && self.filter.attributes.matches(&values)
     }
 }
 
@@ -103,7 +111,7 @@ pub struct FetchProgress {
 
 #[derive(Default)]
 pub struct SenderTable {
-    pub entries: BTreeMap<Seq, Box<IndexEntry>>,
+    pub entries: Entries,
     by_subject: HashMap<u128, Seq>,
     by_expiry: BTreeSet<(u64, Seq)>,
     pub size: StateSize,
@@ -135,7 +143,7 @@ impl Default for SubjectHasher {
 
 impl SenderTable {
     pub fn find_entry(&self, subject_hash: u128) -> Option<&IndexEntry> {
-        Some(&self.entries[self.by_subject.get(&subject_hash)?])
+        self.entries.get(*self.by_subject.get(&subject_hash)?)
     }
 
     pub fn iter_expired(&self, unix_micros: u64) -> impl Iterator<Item = Seq> {
@@ -145,8 +153,9 @@ impl SenderTable {
     /// Returns the entry that a sender above its limit loses: one that a fetch has yet to prove, or else the oldest.
     pub fn select_eviction(&self) -> Option<Seq> {
         let unproven = self.fetch.as_ref().zip(self.status.last_missing).map(|(fetch, last)| fetch.first..=last);
-        let entry = unproven.and_then(|range| self.entries.range(range).next()).or(self.entries.first_key_value());
-        entry.map(|(seq, _)| *seq)
+        let entry =
+            unproven.and_then(|range| self.entries.iter_range(range).next()).or(self.entries.iter_range(..).next());
+        entry.map(|entry| entry.seq)
     }
 }
 
@@ -174,7 +183,7 @@ impl Table {
     }
 
     pub fn find_entry(&self, MessageRef { slot, id }: MessageRef) -> Option<&IndexEntry> {
-        self.senders.get(&slot.sender)?.entries.get(&slot.seq).map(Box::as_ref).filter(|entry| entry.id == id)
+        self.senders.get(&slot.sender)?.entries.get(slot.seq).filter(|entry| entry.id == id)
     }
 
     pub fn apply_change(&mut self, change: Change<'_>) {
@@ -196,7 +205,7 @@ impl Table {
         let table = self.get_sender(sender);
         table.by_expiry.extend((entry.expires_micros < u64::MAX).then_some((entry.expires_micros, entry.seq)));
         table.size += entry.get_size();
-        table.entries.insert(entry.seq, Box::new(entry));
+        table.entries.insert(entry);
     }
 
     fn remove_entry(&mut self, sender: MemberId, seq: Seq) {
@@ -207,9 +216,9 @@ impl Table {
     }
 
     /// Leaves `by_subject` unchanged.
-    fn unindex_entry(&mut self, sender: MemberId, seq: Seq) -> Option<Box<IndexEntry>> {
+    fn unindex_entry(&mut self, sender: MemberId, seq: Seq) -> Option<IndexEntry> {
         let table = self.senders.get_mut(&sender)?;
-        let entry = table.entries.remove(&seq)?;
+        let entry = table.entries.remove(seq)?;
         table.by_expiry.remove(&(entry.expires_micros, seq));
         table.size -= entry.get_size();
         self.stored_bytes -= entry.get_stored_size();

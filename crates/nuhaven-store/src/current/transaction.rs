@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use bytes::Bytes;
 use nuhaven_proto::current_state::{FetchedRange, compute_limit};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::RosterHistory;
@@ -72,7 +73,7 @@ impl Transaction<'_> {
         }
         match previous.map(|previous| previous.seq) {
             _ if values.is_current_at(timestamp_micros) => {
-                self.insert_entry(&(position, notes), &header, &payload.unwrap_or_default());
+                self.insert_entry(&(position, notes), &header, payload.unwrap_or_default());
             }
             Some(previous_seq) => self.apply_change(Change::Remove(sender, previous_seq)),
             None => {}
@@ -85,7 +86,7 @@ impl Transaction<'_> {
         }
     }
 
-    fn insert_entry(&mut self, notes: &EntryNotes, header: &Header, payload: &[u8]) {
+    fn insert_entry(&mut self, notes: &EntryNotes, header: &Header, payload: Bytes) {
         let (original, values) = (header.is_carrier().then(|| header.to_original()), header.attribute_values());
         let original = original.as_ref().unwrap_or(header);
         let entry = IndexEntry {
@@ -143,8 +144,8 @@ impl Transaction<'_> {
             let reference = MessageRef { slot: Slot { sender, seq: entry.seq }, id: entry.id };
             entries.binary_search(&reference).is_err() && !is_updated(&entry.subject)
         };
-        let replaced = table.entries.range(range.first.seq..=last).filter(|(_, entry)| is_replaced(entry));
-        for seq in Vec::from_iter(replaced.map(|(seq, _)| *seq)) {
+        let replaced = table.entries.iter_range(range.first.seq..=last).filter(|entry| is_replaced(entry));
+        for seq in Vec::from_iter(replaced.map(|entry| entry.seq)) {
             self.apply_change(Change::Remove(sender, seq));
         }
         for message in messages.iter().filter(|message| message.header().slot().seq <= last) {
@@ -156,7 +157,7 @@ impl Transaction<'_> {
                 let unverified_links = (0..header.links().len()).fold(0, |mask, index| mask | 1 << index);
                 let notes =
                     DeliveryNotes { delivered_at_micros: unix_micros, unverified_links, ..DeliveryNotes::default() };
-                self.insert_entry(&(0, notes), header, &message.payload());
+                self.insert_entry(&(0, notes), header, message.payload());
             }
         }
         let (table, is_complete) = (self.table.get_sender(sender), last == range.last);
@@ -175,7 +176,7 @@ impl Transaction<'_> {
     /// Removes the entries of the revoked members.
     pub fn remove_revoked_senders(&mut self) {
         for sender in Vec::from_iter(self.table.senders.keys().copied().filter(|&sender| self.is_revoked(sender))) {
-            for seq in Vec::from_iter(self.table.get_sender(sender).entries.keys().copied()) {
+            for seq in Vec::from_iter(self.table.get_sender(sender).entries.iter_unordered().map(|entry| entry.seq)) {
                 self.apply_change(Change::Remove(sender, seq));
             }
             self.apply_change(Change::Status(sender, Status::default()));

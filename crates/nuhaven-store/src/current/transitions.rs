@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use compact_str::CompactString;
 use nuhaven_proto::types::MemberId;
 
 use super::table::{IndexEntry, IndexFilter, Summary};
@@ -14,7 +15,7 @@ struct Transition {
     /// The position after the record.
     position: u64,
     sender: MemberId,
-    subject: Box<str>,
+    subject: CompactString,
     replaced: Summary,
 }
 

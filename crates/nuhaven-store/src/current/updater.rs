@@ -157,8 +157,10 @@ impl Updater {
     /// Copies the entries of the oldest file to the last one, and removes it.
     fn compact_first_file(&mut self, rosters: &RosterHistory) -> Result<(), StoreError> {
         let (file_number, table) = (self.files.get_first_number(), self.reader.shared.current_table.read());
-        let entries =
-            table.senders.iter().flat_map(|(&sender, table)| table.entries.values().map(move |entry| (sender, entry)));
+        let entries = table
+            .senders
+            .iter()
+            .flat_map(|(&sender, table)| table.entries.iter_range(..).map(move |entry| (sender, entry)));
         let entries = entries.filter(|(_, entry)| entry.location.file_number == file_number);
         let entries = Vec::from_iter(entries.map(|(sender, entry)| (sender, IndexEntry::clone(entry))));
         drop(table);
@@ -168,7 +170,7 @@ impl Updater {
             for ((sender, entry), bytes) in entries.into_iter().zip(contents) {
                 match bytes.filter(|bytes| entry.location.is_intact(bytes)) {
                     Some(bytes) => {
-                        let location = transaction.block.add_copy(&bytes);
+                        let location = transaction.block.add_data([bytes]);
                         transaction.apply_change(Change::Insert(sender, Cow::Owned(IndexEntry { location, ..entry })));
                     }
                     None => transaction.remove_damaged_entry(Slot { sender, seq: entry.seq }),

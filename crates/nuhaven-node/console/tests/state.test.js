@@ -1,0 +1,50 @@
+// The view of the current state.
+
+import assert from "node:assert/strict";
+import { checkLayout, localNode, restartCutOff, testPage } from "./browser.js";
+import { ALERT, MAP } from "./samples.js";
+
+const HOSTILE_MARKUP = `<img src=x onerror="throw 1">`;
+
+/**
+ * @param {string} query
+ * @param {string} body
+ */
+function publishUpdate(query, body, contentType = "text/plain") {
+  const options = { method: "POST", body, headers: { "Content-Type": contentType } };
+  return localNode.fetchText(`/v1/messages?timeout_ms=60000&derive=true&${query}`, options);
+}
+
+testPage("shows the current updates of an area on a map and in a list, and follows their changes", async (page) => {
+  await publishUpdate("subject=road/9&bbox=8.5,47.35,8.52,47.36", "Route 9 is open");
+  await publishUpdate("subject=road/9&bbox=8.5,47.35,8.52,47.36", `Route 9 is closed ${HOSTILE_MARKUP}`);
+  await publishUpdate("expires=2100-01-01T00:00:00Z", ALERT, "application/cap+xml");
+  await publishUpdate("subject=fire/7", MAP, "application/geo+json");
+  await page.getByRole("link", { name: "Current state" }).click();
+  const [rows, shapes] = [page.locator("#state-entries > li"), page.locator("#state-map a")];
+  await page.getByText("3 current updates").waitFor();
+  assert.deepEqual(await rows.locator(".headline:visible").allTextContents(), [
+    "Flood in Zürich & Baden",
+    "Forêt du Var",
+  ]);
+  assert.equal(await rows.last().locator(".payload").textContent(), `Route 9 is closed ${HOSTILE_MARKUP}`);
+  assert.equal(await shapes.count(), 3);
+
+  await page.locator("#state-filter [name=near]").fill("47.37,8.54,30000");
+  await page.keyboard.press("Enter");
+  await page.getByText("2 current updates").waitFor();
+  assert.equal(await page.locator("#state-map figcaption").textContent(), "Around 47.370° N, 8.540° E");
+  await checkLayout(page, "state");
+  await shapes.and(page.locator(".routine")).click();
+  await page.locator("#thread").getByText("Route 9 is closed").waitFor();
+  await page.locator("#close-thread").click();
+  await page.getByText("2 current updates").waitFor();
+
+  await publishUpdate("subject=road/9&cancel=true", "Route 9 is open");
+  await page.getByText("1 current update,").waitFor();
+  assert.equal(await shapes.count(), 1);
+
+  await restartCutOff();
+  await page.locator("#state-warning", { hasText: "Incomplete" }).waitFor();
+  assert.equal(await rows.count(), 1);
+});

@@ -1,0 +1,48 @@
+# The current state
+
+## Problem
+
+"Bridge closed until further notice" was pruned after 33 s of other members' traffic, and "reopened" could not cite it. [The manual](../docs/current-state.md) has the result.
+The targets were a query over 100,000 entries in 50 ms, and at most 3% of the message path.
+
+## Where the entries live
+
+Only the last option was built. The others were rejected on estimates.
+
+| Option | Outcome |
+|---|---|
+| Exempt the records from retention, like open messages | It needs a log format, and puts relocation of up to 4 GiB on the thread that syncs votes. |
+| SQLite or `redb` | The index would leave memory. But an update would rewrite several pages, and the store's fault-injecting file system would not cover it. |
+| **A reader of the durable log, with its own append-only files and an index in memory** | The write path is unchanged, the log format stays 6, and release 0.7.0 ignores the files. The log is the journal, so the files are synced once per segment. |
+
+Every loss has one remedy. A gap, an overtaken reader, a damaged sector, a deleted file and an upgrade all mark senders as missing up to a `seq`, and the fetch does the rest.
+
+## The limit
+
+A fixed limit per member either refuses a hub's 100,000 entries, or lets 600 hostile members hold 60 million. Shares of one total, by reserved rate, bound the sum at any size.
+The index of hostile entries still raises the [memory bound](../docs/bounds.md#memory) from 508 to 621 MB.
+
+Receivers apply the limit of the update's own roster version, and drop expired entries by the sender's timestamps, so no clock and no batch size changes the result.
+They evict the oldest entry instead of ignoring the newest, because a sender that has lost its disk must be able to publish an order before it knows its own entries.
+
+A revoked member's entries leave, because nobody could cancel them. A new key keeps them.
+
+## The fetch
+
+Comparing digests of a sender's state fails for a hub, whose state differs at every member at every moment. But the entries at or below a recorded `seq` only disappear, so votes per entry converge.
+An omission counts only once the requester has the update that may have caused it. Listings have whole ids, which costs 5 KB per entry with a committee of 128.
+
+The first design waited for that proof forever. After an upgrade nobody could give it, and a hostile sender's invented `prior` makes a gap at every node, which would block every unfiltered query.
+So a node settles for what is left once so many members lack the range that no proof can exist. A timeout instead would give a wrong answer whenever the holders were merely offline.
+
+A link to a fetched entry stays unverified, because `links` promises that the node has delivered the message.
+
+## Followers
+
+Released streams promise that every record matches the filter, so departures are sent only after a cursor of `/v1/state`, or with `state=true`. Sending every non-matching update with a subject would defeat the filter.
+A set of matching keys per stream cannot be rebuilt for a resumed cursor. One shared ring of the replaced attributes serves any cursor in it, and an older one gets 410.
+
+## Feeds
+
+`feedparser` 6.0.14 took an entry's id for its link until the entry had a link of type `text/html`. GDAL 3.12.4 opened the GeoJSON with `GeoJSON:`, but not through `/vsicurl/`, which `pyogrio` uses for a plain URL and which needs a size and ranges.
+Both now open the feeds over HTTP with a password, and GDAL opens the Atom feed too. That check is not part of CI.
