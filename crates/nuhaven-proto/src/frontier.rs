@@ -104,6 +104,12 @@ impl Frontier {
         self.get_chains(sender).iter()
     }
 
+    /// Starts loading the chains of `sender`.
+    #[inline]
+    pub fn prefetch_chains(&self, sender: MemberId) {
+        self.senders.get(sender.index()).into_iter().for_each(crate::prefetch::prefetch_value);
+    }
+
     pub fn get_chains(&self, sender: MemberId) -> &[Chain] {
         self.senders.get(sender.index()).map_or(&[], SmallVec::as_slice)
     }

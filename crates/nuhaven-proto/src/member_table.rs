@@ -16,6 +16,15 @@ impl<T: Default> MemberTable<T> {
         self.values.iter()
     }
 
+    /// Ends before some members that were never written to.
+    pub fn as_slice(&self) -> &[T] {
+        &self.values
+    }
+
+    pub fn as_mut_slice(&mut self) -> &mut [T] {
+        &mut self.values
+    }
+
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.values.iter_mut()
     }

@@ -1,6 +1,8 @@
 //! Cache hints. State that is kept per peer has usually left the cache between two packets of that peer.
 
 const CACHE_LINE_SIZE: usize = 64;
+/// The state of so many chains fits in the first-level cache.
+pub(crate) const PREFETCH_BATCH_SIZE: usize = 32;
 
 /// Starts loading the cache lines of `value`, so that their latencies overlap. Has no effect on other CPUs than x86-64.
 #[inline(always)]
@@ -23,5 +25,15 @@ pub fn prefetch_line<T>(_address: *const T) {
     // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on the program's state.
     unsafe {
         std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast())
+    };
+}
+
+/// Like [`prefetch_line`], for data that is needed much later. It displaces nothing from the first-level cache.
+#[inline(always)]
+pub fn prefetch_line_later<T>(_address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: as in `prefetch_line`.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_address.cast())
     };
 }

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::frontier::Frontier;
+use crate::member_table::MemberTable;
 use crate::message::Header;
 use crate::storage::Gap;
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
@@ -52,18 +54,54 @@ impl UpdateFields {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Sender {
     /// In ascending order.
-    chains: Vec<UpdateChain>,
+    chains: SmallVec<[UpdateChain; 1]>,
     /// The start of the highest chain of carriers that has a gap.
     carrier_floor: Seq,
     echo_floor: Option<Seq>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredUpdates", into = "StoredUpdates")]
 pub struct RecordedUpdates {
-    senders: BTreeMap<MemberId, Sender>,
+    senders: MemberTable<Sender>,
 }
 
+/// The senders that differ from the default.
+type StoredUpdates = BTreeMap<MemberId, Sender>;
+
+impl From<StoredUpdates> for RecordedUpdates {
+    fn from(stored: StoredUpdates) -> Self {
+        let mut recorded = Self::default();
+        stored.into_iter().rev().for_each(|(member, sender)| recorded.senders[member] = sender);
+        recorded
+    }
+}
+
+impl From<RecordedUpdates> for StoredUpdates {
+    fn from(recorded: RecordedUpdates) -> Self {
+        recorded.iter_senders().map(|(member, sender)| (member, sender.clone())).collect()
+    }
+}
+
+impl PartialEq for RecordedUpdates {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter_senders().eq(other.iter_senders())
+    }
+}
+
+impl Eq for RecordedUpdates {}
+
 impl RecordedUpdates {
+    fn iter_senders(&self) -> impl Iterator<Item = (MemberId, &Sender)> {
+        (0..=u16::MAX).map(MemberId).zip(self.senders.values()).filter(|(_, sender)| **sender != Sender::default())
+    }
+
+    /// Starts loading the chains of `sender`.
+    #[inline]
+    pub fn prefetch_sender(&self, sender: MemberId) {
+        crate::prefetch::prefetch_value(&self.senders[sender]);
+    }
+
     /// Before log format 6, every slot was an original.
     pub fn from_frontier(frontier: &Frontier) -> Self {
         let mut recorded = Self::default();
@@ -88,7 +126,7 @@ impl RecordedUpdates {
     /// Applies a gap over slots.
     pub fn record_gap(&mut self, gap: Gap) {
         if gap.last.seq.is_carrier() {
-            let sender = self.senders.entry(gap.last.sender).or_default();
+            let sender = &mut self.senders[gap.last.sender];
             sender.carrier_floor = sender.carrier_floor.max(gap.last.chain().seq);
         } else {
             self.record_update_gap(gap);
@@ -102,13 +140,13 @@ impl RecordedUpdates {
 
     /// Records that this node has discarded its echo for the unrecorded original in `slot`, or has delivered it renumbered.
     pub fn raise_echo_floor(&mut self, slot: Slot) {
-        let sender = self.senders.entry(slot.sender).or_default();
+        let sender = &mut self.senders[slot.sender];
         sender.echo_floor = sender.echo_floor.max(Some(slot.seq));
     }
 
     /// Applies a record or a gap that ends at `last`. Only the first call for a chain sets its `first_prior`.
     fn raise_end(&mut self, last: Slot, last_id: Option<MessageId>, first_prior: FirstPrior) {
-        let chains = &mut self.senders.entry(last.sender).or_default().chains;
+        let chains = &mut self.senders[last.sender].chains;
         match search_chains(chains, last) {
             Ok(index) if chains[index].last < last => chains[index] = UpdateChain { last, last_id, ..chains[index] },
             Ok(_) => {}
@@ -121,7 +159,7 @@ impl RecordedUpdates {
 
     /// The chains of `sender` in ascending order.
     pub fn get_chains(&self, sender: MemberId) -> &[UpdateChain] {
-        self.senders.get(&sender).map_or(&[], |sender| &sender.chains)
+        &self.senders[sender].chains
     }
 
     pub fn get_chain(&self, slot: Slot) -> Option<&UpdateChain> {
@@ -140,7 +178,7 @@ impl RecordedUpdates {
 
     /// Returns the first slot of the highest chain of carriers that has a gap, or else the lowest slot of `sender`.
     pub fn get_carrier_floor(&self, sender: MemberId) -> Slot {
-        Slot { sender, seq: self.senders.get(&sender).map_or(Seq(0), |sender| sender.carrier_floor) }
+        Slot { sender, seq: self.senders[sender].carrier_floor }
     }
 
     /// Returns whether a gap over carriers may have skipped the original in `slot`.
@@ -150,7 +188,7 @@ impl RecordedUpdates {
 
     /// Returns whether this node may have forgotten an id that is decided under the `seq` of `slot`.
     pub fn is_below_echo_floor(&self, slot: Slot) -> bool {
-        self.senders.get(&slot.sender).is_some_and(|sender| Some(slot.seq) <= sender.echo_floor)
+        Some(slot.seq) <= self.senders[slot.sender].echo_floor
     }
 
     /// All chains in ascending order.

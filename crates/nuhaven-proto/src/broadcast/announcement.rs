@@ -5,6 +5,7 @@ use std::task::{Poll, ready};
 use super::Broadcast;
 use super::chain::Version;
 use crate::history::History;
+use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
 use crate::wire::MAX_ANSWER_VOTES;
 
@@ -60,7 +61,12 @@ impl Broadcast {
     pub fn take_announcements(&mut self) -> Vec<Announcement> {
         self.unannounced_chains.sort_unstable();
         self.unannounced_chains.dedup();
-        let announcements = self.unannounced_chains.iter().map(|&chain| self.create_announcement(chain)).collect();
+        let mut announcements = Vec::with_capacity(self.unannounced_chains.len());
+        for chains in self.unannounced_chains.chunks(PREFETCH_BATCH_SIZE) {
+            chains.iter().for_each(|chain| self.frontier.prefetch_chains(chain.sender));
+            self.prefetch_versions(chains.iter().copied());
+            announcements.extend(chains.iter().map(|&chain| self.create_announcement(chain)));
+        }
         self.unannounced_chains.clear();
         self.must_restart_stream = false;
         announcements

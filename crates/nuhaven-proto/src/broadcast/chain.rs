@@ -13,9 +13,10 @@ use super::voter_ends::VoterEnds;
 use crate::config::Window;
 use crate::message::Header;
 use crate::params::Thresholds;
+use crate::prefetch::prefetch_value;
 use crate::sample::Samples;
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
-use crate::votes::BallotWord;
+use crate::votes::Ballot;
 
 #[derive(Default)]
 pub struct Version {
@@ -169,7 +170,6 @@ impl Chain {
     /// Returns the positions of the versions at `index`.
     #[inline]
     pub fn find_slot(&self, index: u32) -> Range<usize> {
-        let (Some(first), Some(last)) = (self.versions.front(), self.versions.back()) else { return 0..0 };
         let length = self.versions.len();
         let is_only_version =
             |position| !self.is_forked && self.versions.get(position).is_some_and(|version| version.index == index);
@@ -178,6 +178,7 @@ impl Chain {
         if is_only_version(guess) {
             return guess..guess + 1;
         }
+        let (Some(first), Some(last)) = (self.versions.front(), self.versions.back()) else { return 0..0 };
         if !(first.index..=last.index).contains(&index) {
             return if index < first.index { 0..0 } else { length..length };
         }
@@ -187,6 +188,13 @@ impl Chain {
         }
         let start = self.versions.partition_point(|version| version.index < index);
         start..start + self.versions.range(start..).take_while(|version| version.index == index).count()
+    }
+
+    /// Starts loading the version at `index`, or the last one if there are too few.
+    #[inline]
+    pub fn prefetch_version(&self, index: u32) {
+        let position = (index.saturating_sub(self.next_index) as usize).min(self.versions.len().saturating_sub(1));
+        self.versions.get(position).into_iter().for_each(prefetch_value);
     }
 
     pub fn find_version(&self, index: u32, id: MessageId) -> Option<usize> {
@@ -362,24 +370,24 @@ impl Chain {
         is_new
     }
 
-    /// Counts `words` for a version and its ancestors above `stop_position`, and leaves in `words` what remains to be
+    /// Counts `ballot` for a version and its ancestors above `stop_position`, and leaves in `ballot` what remains to be
     /// counted there. Returns whether any vote is new.
     pub fn count_slot_votes(
         &mut self,
         position: usize,
         stop_position: Option<usize>,
         samples: &Samples,
-        words: &mut [BallotWord],
+        ballot: &mut Ballot,
     ) -> bool {
         if let Some(end) = self.get_end_beyond_hole(position) {
-            for (word, planes) in words.iter().enumerate() {
-                let mask = WordMasks::new(samples, word).votes;
-                self.voter_ends.record_votes(word, planes.iter().fold(0, |all_bits, bits| all_bits | bits) & mask, end);
+            for word in 0..ballot.word_count() {
+                self.voter_ends.record_votes(word, ballot.get_voters(word) & WordMasks::new(samples, word).votes, end);
             }
         }
         let (mut next, mut is_new) = (self.get_counting_position(position), false);
         while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
-            if !self.versions[position].tally.add_slot_votes(samples, words) {
+            self.versions[position].tally.add_ballot(samples, ballot);
+            if ballot.is_empty() {
                 return is_new;
             }
             self.mark_changed(position);
@@ -388,7 +396,7 @@ impl Chain {
                 return true;
             }
         }
-        words.fill(BallotWord::default());
+        ballot.clear();
         is_new
     }
 

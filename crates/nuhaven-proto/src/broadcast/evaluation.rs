@@ -42,6 +42,7 @@ impl Broadcast {
     pub fn evaluate_changes(&mut self, history: &mut impl History, permission: Permission) {
         let mut effects = Vec::new();
         while let Some(first) = self.changed_chains.pop() {
+            self.prefetch_evaluations();
             let index = self.search_chain(first).expect("a changed chain is removed only here");
             let mut chain = self.chains[first.sender].remove(index);
             (chain.is_changed, chain.changed_at) = (false, self.now);
@@ -389,6 +390,7 @@ impl Broadcast {
     /// Delivers the next message. The caller must append it to the log before the next call, which may look it up.
     pub fn poll_delivery(&mut self, history: &mut impl History) -> Option<Delivery> {
         while let Some(&first) = self.deliverable_chains.front() {
+            self.prefetch_deliveries();
             let delivery = self.search_chain(first).ok().and_then(|index| {
                 let mut chain = self.chains[first.sender].remove(index);
                 let delivery = self.try_deliver_head(&mut chain, history);

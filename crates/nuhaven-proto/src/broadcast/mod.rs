@@ -15,6 +15,7 @@
 //! | `chain`, `tally`, `evidence` | State |
 //! | `compaction` | The bound on the tallies and headers of undecided versions |
 //! | `announcement` | This node's votes, as subscribers get them |
+//! | `prefetching` | Cache hints for a batch of slots |
 //! | `progress` | What is missing or stalled |
 //! | `backlog_size` | The bytes that a catch-up may store |
 //! | `pruned` | The history that most members have pruned |
@@ -29,6 +30,7 @@ mod evaluation;
 mod evidence;
 mod holes;
 mod overlap;
+mod prefetching;
 mod progress;
 mod promises;
 mod pruned;
@@ -57,7 +59,7 @@ pub use progress::{Backlog, Certainty, Stall};
 use promises::{Promise, Proposals};
 pub use pruned::PrunedHistory;
 pub use records::{Delivery, UpdateState};
-use tally::Planes;
+use tally::{Planes, Tally};
 
 use crate::config::Window;
 use crate::flow::Bucket;
@@ -533,9 +535,13 @@ impl VersionTable for Broadcast {
     }
 
     #[inline]
-    fn get_branch_bits(&self, handle: VersionHandle, word: usize) -> u64 {
+    fn get_branch_bitmap(&self, handle: VersionHandle) -> &[u64] {
         let chain = &self.chains[handle.sender][handle.chain_index];
-        chain.get_tally(handle.position).map_or(0, |tally| tally.get_branch_bits(word))
+        chain.get_tally(handle.position).map_or(&[], Tally::get_branch_bitmap)
+    }
+
+    fn prefetch_slots(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        self.prefetch_versions(slots);
     }
 
     #[inline]
@@ -554,9 +560,9 @@ impl VersionTable for Broadcast {
     }
 
     fn count_slot_votes(&mut self, slot_votes: BoundBallot<'_, VersionHandle>) {
-        let (handle, next_handle, words) = slot_votes.into_parts();
+        let (handle, next_handle, ballot) = slot_votes.into_parts();
         let chain = &mut self.chains[handle.sender][handle.chain_index];
-        if chain.count_slot_votes(handle.position, next_handle.map(|next| next.position), &self.samples, words)
+        if chain.count_slot_votes(handle.position, next_handle.map(|next| next.position), &self.samples, ballot)
             && !std::mem::replace(&mut chain.is_changed, true)
         {
             self.changed_chains.push(chain.first);

@@ -2,9 +2,10 @@
 
 use super::rules::Counts;
 use crate::cpu_features::run_with_cpu_features;
+use crate::prefetch::prefetch_value;
 use crate::sample::{Samples, Voter};
 use crate::types::Votes;
-use crate::votes::BallotWord;
+use crate::votes::Ballot;
 
 /// A tally is eight bitmaps over the voters: four for the [`Votes`], three for the echoes, readies and commits that came
 /// with an explicit id, and one for the voters on whose stream's branch the version lies. This selects some of them.
@@ -12,7 +13,10 @@ use crate::votes::BallotWord;
 pub struct Planes(u8);
 
 const REPORT_PLANE: usize = 3;
+/// It is the last plane, and has no counter.
 const BRANCH_PLANE: usize = 7;
+const PLANE_COUNT: usize = 8;
+const COMMITTEE_COUNTER: usize = 7;
 
 impl Planes {
     pub fn from_stream(votes: Votes) -> Self {
@@ -22,6 +26,11 @@ impl Planes {
     pub fn from_explicit(votes: Votes) -> Self {
         Self(expand_report(votes) | (expand_report(votes) & 7) << 4)
     }
+}
+
+#[inline(always)]
+fn count_common_bits(first: &[u64], second: &[u64]) -> u16 {
+    first.iter().zip(second).map(|(first, second)| u64::from((first & second).count_ones())).sum::<u64>() as u16
 }
 
 fn expand_report(votes: Votes) -> u8 {
@@ -50,34 +59,35 @@ impl WordMasks {
     }
 }
 
-/// The bits of 64 voters fill one cache line.
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(align(64))]
-struct Word([u64; 8]);
-
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
     /// One for each of the first seven planes, and the committee's reports.
-    counters: [u16; 8],
-    words: Box<[Word]>,
+    counters: [u16; PLANE_COUNT],
+    /// The bitmap of each plane in turn. That of a full sample fills one cache line.
+    words: Box<[u64]>,
 }
 
 impl Tally {
+    #[inline(always)]
+    fn word_count(&self) -> usize {
+        self.words.len() / PLANE_COUNT
+    }
+
     /// Sets `bits` in each of `planes`, and returns those that were new in any.
     #[inline]
     pub fn add(&mut self, masks: WordMasks, planes: Planes, bits: u64) -> u64 {
-        if masks.word >= self.words.len() {
+        if masks.word >= self.word_count() {
             self.grow(masks.word_count.max(masks.word + 1));
         }
-        let (word, mut remaining, mut all_new_bits) = (&mut self.words[masks.word].0, planes.0, 0);
+        let (word_count, mut remaining, mut all_new_bits) = (self.word_count(), planes.0, 0);
         while remaining != 0 {
             let plane = remaining.trailing_zeros() as usize;
-            let new_bits = bits & !word[plane];
-            (word[plane], all_new_bits, remaining) =
-                (word[plane] | bits, all_new_bits | new_bits, remaining & (remaining - 1));
+            let word = &mut self.words[plane * word_count + masks.word];
+            let new_bits = bits & !*word;
+            (*word, all_new_bits, remaining) = (*word | bits, all_new_bits | new_bits, remaining & (remaining - 1));
             if plane == REPORT_PLANE {
                 self.counters[plane] += (new_bits & masks.votes).count_ones() as u16;
-                self.counters[7] += (new_bits & masks.committee).count_ones() as u16;
+                self.counters[COMMITTEE_COUNTER] += (new_bits & masks.committee).count_ones() as u16;
             } else if plane != BRANCH_PLANE {
                 self.counters[plane] += (new_bits & masks.votes).count_ones() as u16;
             }
@@ -85,58 +95,53 @@ impl Tally {
         all_new_bits
     }
 
-    /// Sets the bits of `slot_votes_words`, and clears those in `slot_votes_words` that were set already. Returns whether any remain.
-    pub fn add_slot_votes(&mut self, samples: &Samples, slot_votes_words: &mut [BallotWord]) -> bool {
+    /// Sets the bits of `ballot`, and clears those in `ballot` that were set already.
+    pub fn add_ballot(&mut self, samples: &Samples, ballot: &mut Ballot) {
+        if ballot.word_count() > self.word_count() && !ballot.is_empty() {
+            self.grow(samples.word_count().max(ballot.word_count()));
+        }
+        if ballot.has_plane(1 + REPORT_PLANE) {
+            ballot.expand_reports();
+        }
         run_with_cpu_features(
             #[inline(always)]
-            || self.add_words(samples, slot_votes_words),
-        )
+            || self.add_planes(samples, ballot),
+        );
     }
 
     #[inline(always)]
-    fn add_words(&mut self, samples: &Samples, slot_votes_words: &mut [BallotWord]) -> bool {
-        if slot_votes_words.len() > self.words.len() && slot_votes_words.as_flattened().iter().any(|&bits| bits != 0) {
-            self.grow(samples.word_count().max(slot_votes_words.len()));
-        }
-        let (mut counters, mut all_new_bits) = (self.counters, 0);
-        for (index, (Word(word), slot_votes_word)) in self.words.iter_mut().zip(slot_votes_words).enumerate() {
-            let (masks, [branch, echoes, readies, commits, reports]) =
-                (WordMasks::new(samples, index), *slot_votes_word);
-            let mut set_bits = |plane: usize, bits: u64| {
-                let new_bits = bits & !word[plane];
-                (word[plane], all_new_bits) = (word[plane] | bits, all_new_bits | new_bits);
-                new_bits
-            };
-            *slot_votes_word = [
-                set_bits(BRANCH_PLANE, branch),
-                set_bits(0, echoes | reports),
-                set_bits(1, readies | reports),
-                set_bits(2, commits | reports),
-                set_bits(REPORT_PLANE, reports),
-            ];
-            for plane in 0..REPORT_PLANE {
-                counters[plane] += (slot_votes_word[1 + plane] & masks.votes).count_ones() as u16;
+    fn add_planes(&mut self, samples: &Samples, ballot: &mut Ballot) {
+        let word_count = self.word_count();
+        for (ballot_plane, plane) in [BRANCH_PLANE, 0, 1, 2, REPORT_PLANE].into_iter().enumerate() {
+            if !ballot.has_plane(ballot_plane) {
+                continue;
             }
-            if reports != 0 {
-                counters[REPORT_PLANE] += (slot_votes_word[1 + REPORT_PLANE] & masks.votes).count_ones() as u16;
-                counters[7] += (slot_votes_word[1 + REPORT_PLANE] & masks.committee).count_ones() as u16;
+            let words = &mut self.words[plane * word_count..][..word_count];
+            ballot.update_plane(ballot_plane, words, |bits, word| bits & !std::mem::replace(word, *word | bits));
+            let new_bitmap = ballot.get_plane(ballot_plane);
+            if plane != BRANCH_PLANE {
+                self.counters[plane] += count_common_bits(new_bitmap, &samples.current().bitmap);
+            }
+            if plane == REPORT_PLANE {
+                self.counters[COMMITTEE_COUNTER] += count_common_bits(new_bitmap, samples.committee_bitmap());
             }
         }
-        self.counters = counters;
-        all_new_bits != 0
     }
 
-    #[cold]
+    #[inline(never)]
     fn grow(&mut self, word_count: usize) {
-        let mut words = std::mem::take(&mut self.words).into_vec();
-        words.reserve_exact(word_count - words.len());
-        words.resize(word_count, Word::default());
+        let mut words = vec![0; PLANE_COUNT * word_count];
+        for (target, plane) in words.chunks_mut(word_count).zip(self.words.chunks(self.word_count().max(1))) {
+            target[..plane.len()].copy_from_slice(plane);
+        }
         self.words = words.into();
     }
 
+    /// Starts loading the planes that most frames change.
     #[inline]
     pub fn prefetch_words(&self) {
-        crate::prefetch::prefetch_value(&self.words[..]);
+        prefetch_value(&self.words[..REPORT_PLANE * self.word_count()]);
+        prefetch_value(self.get_branch_bitmap());
     }
 
     pub fn is_empty(&self) -> bool {
@@ -145,20 +150,19 @@ impl Tally {
 
     /// Lists the index, the plane and the bits of every word that is not zero.
     pub fn list_words(&self) -> impl Iterator<Item = (usize, Planes, u64)> + '_ {
-        let words = self.words.iter().enumerate();
-        words
-            .flat_map(|(index, word)| (0..8).map(move |plane| (index, Planes(1 << plane), word.0[plane])))
-            .filter(|word| word.2 != 0)
+        let words = self.words.iter().enumerate().filter(|&(_, &bits)| bits != 0);
+        words.map(|(index, &bits)| (index % self.word_count(), Planes(1 << (index / self.word_count())), bits))
     }
 
     #[inline]
-    pub fn get_branch_bits(&self, word: usize) -> u64 {
-        self.words.get(word).map_or(0, |word| word.0[BRANCH_PLANE])
+    pub fn get_branch_bitmap(&self) -> &[u64] {
+        &self.words[BRANCH_PLANE * self.word_count()..]
     }
 
     pub fn clear_branch(&mut self, voter: Voter) {
-        if let Some(word) = self.words.get_mut(voter.word()) {
-            word.0[BRANCH_PLANE] &= !voter.bit();
+        let index = BRANCH_PLANE * self.word_count() + voter.word();
+        if let Some(word) = self.words.get_mut(index) {
+            *word &= !voter.bit();
         }
     }
 
@@ -171,7 +175,7 @@ impl Tally {
             readies: get_reduced(1).max(self.counters[5]),
             commits: get_reduced(2).max(self.counters[6]),
             reports: get_reduced(3),
-            committee_reports: get_reduced(7),
+            committee_reports: get_reduced(COMMITTEE_COUNTER),
         }
     }
 

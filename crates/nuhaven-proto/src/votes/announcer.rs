@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use crate::broadcast::{Announcement, Branch};
 use crate::durability::Durable;
 use crate::member_table::MemberTable;
+use crate::prefetch::prefetch_value;
 use crate::topology::mix;
 use crate::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
 use crate::wire::{ChainVotes, Frame, FrameRequest, MAX_FRAME_PARTS, MergedFrame, Packet};
@@ -263,6 +264,7 @@ impl Announcer {
         (self.last_byte_count, self.last_element_count) = (0, announcements.len());
         for stream in &mut self.streams {
             let (kind, mut draft) = (stream.position.kind, Draft::default());
+            announcements.iter().for_each(|announcement| prefetch_value(&stream.entries[announcement.chain.sender]));
             stream.retire_replaced_chains(&announcements);
             for Announcement { chain, delivered, branch, explicit, .. } in &announcements {
                 match kind {

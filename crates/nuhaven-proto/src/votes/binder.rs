@@ -7,6 +7,7 @@
 
 mod eviction;
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,20 +15,21 @@ use eviction::{Capacities, Evictions};
 use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
 
+use super::ballot::{Ballot, MATCH_PLANE, PLANE_COUNT};
 use super::claims::{ChainClaims, Claim, ClaimUsage};
 use super::tips::{ChainNames, SlotKey};
-use super::vote_table::{BallotWord, MATCH_PLANE, SlotState, SlotVotes, VoteTable};
+use super::vote_table::{SlotState, VoteTable};
 use crate::broadcast::Ends;
+use crate::cpu_features::run_with_cpu_features;
 use crate::member_table::MemberTable;
+use crate::prefetch::{PREFETCH_BATCH_SIZE, prefetch_line};
 use crate::sample::{Samples, Voter};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::TagKey;
 
 /// Applies separately to the ids that a voter has only echoed, and to those with a later vote.
 const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
-/// The vote_table of so many steps are looked up before any is written to, so that the lookups overlap in the processor.
-const STEP_BLOCK_SIZE: usize = 256;
-const PREFETCH_DISTANCE: usize = 3;
+const PREFETCH_DISTANCE: usize = 6;
 const RETRY_CACHE_SIZE: usize = 16;
 
 /// Votes that are known to be for one version. Only this module can construct them.
@@ -62,14 +64,14 @@ impl<Handle: Copy> BoundVotes<Handle> {
 pub struct BoundBallot<'a, Handle> {
     version: Handle,
     next_version: Option<Handle>,
-    words: &'a mut [BallotWord],
+    ballot: &'a mut Ballot,
 }
 
 impl<'a, Handle> BoundBallot<'a, Handle> {
     /// Returns the version, the version of the same chain that is counted next, and the bitmaps: the voters on whose
     /// branch the version now lies, then those with each of [`Votes::KINDS`].
-    pub fn into_parts(self) -> (Handle, Option<Handle>, &'a mut [BallotWord]) {
-        (self.version, self.next_version, self.words)
+    pub fn into_parts(self) -> (Handle, Option<Handle>, &'a mut Ballot) {
+        (self.version, self.next_version, self.ballot)
     }
 }
 
@@ -92,8 +94,13 @@ pub trait VersionTable {
     fn locate_slot(&self, slot: Slot) -> Located<Self::Handle>;
     fn locate_version(&self, reference: MessageRef) -> Option<Self::Handle>;
     fn get_id(&self, handle: Self::Handle) -> &MessageId;
-    /// Returns one word of the bitmap of voters on whose branch the version lies.
-    fn get_branch_bits(&self, handle: Self::Handle, word: usize) -> u64;
+    /// Returns the bitmap of voters on whose branch the version lies. Words beyond its end are zero.
+    fn get_branch_bitmap(&self, handle: Self::Handle) -> &[u64];
+    fn is_on_branch(&self, handle: Self::Handle, voter: Voter) -> bool {
+        self.get_branch_bitmap(handle).get(voter.word()).is_some_and(|bits| bits & voter.bit() != 0)
+    }
+    /// Starts loading what [`Self::locate_slot`] reads for each of `slots`.
+    fn prefetch_slots(&self, slots: impl Iterator<Item = Slot> + Clone);
     /// Starts loading the version's bitmaps.
     fn prefetch_votes(&self, handle: Self::Handle);
     fn clear_branches(&mut self, voter: Voter);
@@ -133,6 +140,8 @@ pub struct Binder {
     has_dropped_claims: MemberTable<bool>,
     member_count: usize,
     vote_table: VoteTable,
+    /// The steps of one list that `vote_table` could not take by their key, each with its tag.
+    misses: Vec<(SlotKey, u64)>,
 }
 
 impl Binder {
@@ -187,7 +196,7 @@ impl Binder {
 
     #[inline(never)]
     fn insert_table_entry(&mut self, table: &mut impl VersionTable, table_index: usize, slot: Slot) -> usize {
-        if !self.vote_table.has_room(1) {
+        if self.vote_table.is_full() {
             self.count_table_votes(table);
             return self.find_table_entry(table, slot);
         }
@@ -199,8 +208,15 @@ impl Binder {
         self.vote_table.insert(table_index, slot, state)
     }
 
-    /// Collects a tip, and its vote if `kind` is an index into [`Votes::KINDS`].
-    pub fn add_tip(&mut self, table: &mut impl VersionTable, voter: Voter, tip: Slot, tag: u64, kind: Option<usize>) {
+    /// Collects a tip, and its vote if `kind` is an index into [`Votes::KINDS`]. Returns the position of its entry.
+    pub fn add_tip(
+        &mut self,
+        table: &mut impl VersionTable,
+        voter: Voter,
+        tip: Slot,
+        tag: u64,
+        kind: Option<usize>,
+    ) -> usize {
         let position = self.find_table_entry(table, tip);
         kind.into_iter().for_each(|kind| self.vote_table.set_bit(position, 1 + kind, voter));
         match &self.vote_table.entries()[position].state {
@@ -210,6 +226,7 @@ impl Binder {
             SlotState::Decided => {}
             state => self.add_unbound_tip(table, voter, tip, tag, kind, *state != SlotState::Unbindable),
         }
+        position
     }
 
     #[inline(never)]
@@ -229,11 +246,18 @@ impl Binder {
         }
     }
 
-    /// Collects a bare index. `kind` is an index into [`Votes::KINDS`].
+    /// Collects a bare index. `kind` is an index into [`Votes::KINDS`]. Returns the position of its entry.
     #[inline(always)]
-    pub fn add_index(&mut self, table: &mut impl VersionTable, voter: Voter, slot: Slot, kind: usize) {
+    pub fn add_index(&mut self, table: &mut impl VersionTable, voter: Voter, slot: Slot, kind: usize) -> usize {
         let position = self.find_table_entry(table, slot);
         self.vote_table.set_bit(position, 1 + kind, voter);
+        position
+    }
+
+    /// Starts loading what [`Self::add_tip`] and [`Self::add_index`] read first.
+    #[inline(always)]
+    pub(super) fn prefetch_slot(&self, slot: Slot) {
+        self.vote_table.prefetch_slot(slot);
     }
 
     /// Must follow every change of the meaning of a [`SlotKey`].
@@ -241,128 +265,98 @@ impl Binder {
         self.vote_table.clear_keys();
     }
 
-    /// Returns the position of each key's slot_votes, or `u16::MAX` if it identifies no slot.
-    #[inline(never)]
-    fn find_table_entries(
+    /// Like [`Self::add_tip`], for each key and tag of `tips`.
+    pub(super) fn add_tips<T: VersionTable>(
         &mut self,
-        table: &mut impl VersionTable,
-        names: &ChainNames,
-        keys: &[SlotKey],
-    ) -> [u16; STEP_BLOCK_SIZE] {
-        if !self.vote_table.has_room(keys.len()) {
-            self.count_table_votes(table);
-        }
-        let (mut positions, mut index) = ([u16::MAX; STEP_BLOCK_SIZE], 0);
-        while let Some(found_count) = self.vote_table.find_keys(&keys[index..], &mut positions[index..]) {
-            index += found_count;
-            if let Some(slot) = names.resolve_key(keys[index]) {
-                let position = self.find_table_entry(table, slot);
-                self.vote_table.insert_key(keys[index], position);
-                positions[index] = position as u16;
-            }
-            index += 1;
-        }
-        positions
-    }
-
-    /// Like [`Self::add_tip`], for each element of `keys` and `tags`.
-    #[inline(never)]
-    pub(super) fn add_tips(
-        &mut self,
-        table: &mut impl VersionTable,
+        table: &mut T,
         voter: Voter,
         names: &ChainNames,
-        keys: &[SlotKey],
-        tags: &[u64],
+        tips: impl Iterator<Item = (SlotKey, u64)>,
         kind: usize,
     ) {
-        let (tag_key, mut unbound_tips) =
-            (self.voters[usize::from(voter.number)].key.clone(), SmallVec::<[_; 16]>::new());
-        for (keys, tags) in keys.chunks(STEP_BLOCK_SIZE).zip(tags.chunks(STEP_BLOCK_SIZE)) {
-            let positions = self.find_table_entries(table, names, keys);
-            let (vote_table, words) = self.vote_table.get_words_mut(voter);
-            for (position, &tag) in positions.iter().map(|&position| usize::from(position)).zip(tags) {
-                let (Some(slot_votes), Some(word)) = (vote_table.get(position), words.get_mut(position)) else {
-                    continue;
-                };
-                word[1 + kind] |= voter.bit();
-                match &slot_votes.state {
-                    SlotState::Single(id) if tag_key.compute_tag(id) == tag => word[MATCH_PLANE] |= voter.bit(),
-                    SlotState::Decided => {}
-                    state => unbound_tips.push((slot_votes.slot, tag, *state != SlotState::Unbindable)),
-                }
-            }
-            for (tip, tag, is_mismatch) in unbound_tips.drain(..) {
-                self.add_unbound_tip(table, voter, tip, tag, Some(kind), is_mismatch);
-            }
-        }
+        self.vote_table.add_tips(voter, kind, &self.voters[usize::from(voter.number)].key, tips, &mut self.misses);
+        self.add_misses(table, names, kind, |binder, table, tip, tag| {
+            binder.add_tip(table, voter, tip, tag, Some(kind))
+        });
     }
 
     /// Like [`Self::add_index`], for each element of `keys`.
-    #[inline(never)]
-    pub(super) fn add_indexes(
+    pub(super) fn add_indexes<T: VersionTable>(
         &mut self,
-        table: &mut impl VersionTable,
+        table: &mut T,
         voter: Voter,
         names: &ChainNames,
-        keys: &[SlotKey],
+        keys: impl Iterator<Item = SlotKey>,
         kind: usize,
     ) {
-        for keys in keys.chunks(STEP_BLOCK_SIZE) {
-            let positions = self.find_table_entries(table, names, keys);
-            let (_, words) = self.vote_table.get_words_mut(voter);
-            for &position in &positions[..keys.len()] {
-                if let Some(word) = words.get_mut(usize::from(position)) {
-                    word[1 + kind] |= voter.bit();
-                }
-            }
+        self.vote_table.add_indexes(voter, kind, keys, &mut self.misses);
+        self.add_misses(table, names, kind, |binder, table, slot, _| binder.add_index(table, voter, slot, kind));
+    }
+
+    /// Collects each of [`Self::misses`] with `add_vote`, and inserts its key.
+    #[inline(never)]
+    fn add_misses<T: VersionTable>(
+        &mut self,
+        table: &mut T,
+        names: &ChainNames,
+        kind: usize,
+        add_vote: impl Fn(&mut Self, &mut T, Slot, u64) -> usize,
+    ) {
+        if self.misses.is_empty() {
+            return;
         }
+        let mut misses = std::mem::take(&mut self.misses);
+        misses.iter().for_each(|(key, _)| names.prefetch_names(key.sender));
+        let mut slots = SmallVec::<[_; 32]>::with_capacity(misses.len());
+        slots.extend(misses.drain(..).filter_map(|(key, tag)| Some((names.resolve_key(key)?, key, tag))));
+        slots.iter().for_each(|&(slot, ..)| self.vote_table.prefetch_slot(slot));
+        table.prefetch_slots(slots.iter().map(|&(slot, ..)| slot));
+        for &(slot, key, tag) in &slots {
+            let position = add_vote(self, table, slot, tag);
+            self.vote_table.insert_key(key, position, kind);
+        }
+        self.misses = misses;
     }
 
     /// Counts the collected votes that are bound, and keeps the rest as claims. No version may be inserted or
     /// delivered between their collection and this call.
     pub fn count_table_votes(&mut self, table: &mut impl VersionTable) {
         let mut vote_table = std::mem::take(&mut self.vote_table);
-        let mut order: Vec<_> = vote_table
-            .entries()
-            .iter()
-            .copied()
-            .enumerate()
-            .filter(|(_, slot_votes)| slot_votes.state != SlotState::Decided)
-            .map(|(position, SlotVotes { slot, .. })| (slot, position, locate_single(table, slot)))
-            .collect();
+        let entries = vote_table.entries().iter().enumerate();
+        let open_entries = entries.filter(|(_, entry)| !matches!(entry.state, SlotState::Decided));
         // A match puts the ancestors on the branch too, so the highest slot goes first.
-        order.sort_unstable_by_key(|&(slot, ..)| Reverse(u128::from(slot.sender.0) << 64 | u128::from(slot.seq.0)));
+        let mut ranks = Vec::from_iter(open_entries.map(|(position, entry)| {
+            Reverse(u128::from(entry.slot.sender.0) << 80 | u128::from(entry.slot.seq.0) << 16 | position as u128)
+        }));
+        ranks.sort_unstable();
+        let mut order = Vec::with_capacity(ranks.len());
+        for ranks in ranks.chunks(PREFETCH_BATCH_SIZE) {
+            let positions = ranks.iter().map(|&Reverse(rank)| usize::from(rank as u16));
+            let slots = positions.map(|position| (vote_table.entries()[position].slot, position));
+            table.prefetch_slots(slots.clone().map(|(slot, _)| slot));
+            order.extend(slots.map(|(slot, position)| (slot, position, locate_single(table, slot))));
+        }
         let mut upcoming = order.iter().skip(PREFETCH_DISTANCE);
-        let mut bound_words = vec![BallotWord::default(); vote_table.word_count()];
+        let (mut ballot, mut branch_bitmap) = (Ballot::new(vote_table.word_count()), vec![0; vote_table.word_count()]);
         for chain in order.chunk_by(|first, second| first.0.chain() == second.0.chain()) {
-            let (first, next_index) = (chain[0].0, table.get_next_index(chain[0].0));
-            for claim in self.get_claims(first).iter().filter(|claim| claim.mismatch_end > next_index) {
-                chain.iter().for_each(|&(_, position, _)| vote_table.clear_bit(position, MATCH_PLANE, claim.voter));
-            }
-            let mismatched_voters = self.evictions[first.sender].get_mismatched_voters(first, next_index);
-            for number in mismatched_voters.into_iter().flat_map(FixedBitSet::ones) {
-                let voter = self.voters[number].voter;
-                chain.iter().for_each(|&(_, position, _)| vote_table.clear_bit(position, MATCH_PLANE, voter));
-            }
+            self.clear_repeated_matches(table, &mut vote_table, chain[0].0, chain.iter().map(|entry| entry.1));
             for (rank, &(slot, position, version)) in chain.iter().enumerate() {
-                if let Some(&(_, position, Some(version))) = upcoming.next() {
-                    vote_table.prefetch_words(position);
-                    table.prefetch_votes(version);
+                if let Some(&(slot, _, version)) = upcoming.next() {
+                    prefetch_line(&self.chains[slot.sender]);
+                    prefetch_line(&self.evictions[slot.sender]);
+                    version.into_iter().for_each(|version| table.prefetch_votes(version));
                 }
-                let next_version = chain.get(rank + 1).and_then(|&(.., version)| version);
-                for (word, bound) in bound_words.iter_mut().enumerate() {
-                    let planes = vote_table.get_word(position, word);
-                    let branch_bits = version.map_or(0, |version| {
-                        table.get_branch_bits(version, word) | planes[MATCH_PLANE] | bound[MATCH_PLANE]
-                    });
-                    bound.iter_mut().zip(planes).for_each(|(bound, bits)| *bound |= bits & branch_bits);
-                    if planes.iter().fold(0, |all_bits, bits| all_bits | bits) & !branch_bits != 0 {
-                        self.add_unbound_indexes(table, slot, word, planes.map(|bits| bits & !branch_bits));
-                    }
+                let has_unbound_votes = version.is_none_or(|version| {
+                    let known_bitmap = table.get_branch_bitmap(version);
+                    bind_planes(&vote_table, position, known_bitmap, &mut branch_bitmap, &mut ballot)
+                });
+                if has_unbound_votes {
+                    let bound_bitmap = if version.is_some() { &branch_bitmap[..] } else { &[] };
+                    self.add_unbound_indexes(table, &vote_table, position, slot, bound_bitmap);
                 }
                 if let Some(version) = version {
-                    table.count_slot_votes(BoundBallot { version, next_version, words: &mut bound_words });
+                    let next_version = chain.get(rank + 1).and_then(|&(.., version)| version);
+                    table.count_slot_votes(BoundBallot { version, next_version, ballot: &mut ballot });
                 }
             }
         }
@@ -370,15 +364,48 @@ impl Binder {
         self.vote_table = vote_table;
     }
 
+    /// Clears the matches at `positions`, in the chain of `slot`, of the voters that have had their one attempt there.
+    fn clear_repeated_matches(
+        &self,
+        table: &impl VersionTable,
+        vote_table: &mut VoteTable,
+        slot: Slot,
+        positions: impl Iterator<Item = usize> + Clone,
+    ) {
+        let mut clear_matches =
+            |voter| positions.clone().for_each(|position| vote_table.clear_bit(position, MATCH_PLANE, voter));
+        let next_index = LazyCell::new(|| table.get_next_index(slot));
+        if let Ok(index) = self.search_chain(slot) {
+            let claims = self.chains[slot.sender][index].claims().iter();
+            let mismatched = claims.filter(|claim| claim.mismatch_end > 0 && claim.mismatch_end > *next_index);
+            mismatched.for_each(|claim| clear_matches(claim.voter));
+        }
+        if self.evictions[slot.sender].has_mismatches() {
+            let numbers = self.evictions[slot.sender].get_mismatched_voters(slot, *next_index);
+            numbers.into_iter().flat_map(FixedBitSet::ones).for_each(|number| clear_matches(self.voters[number].voter));
+        }
+    }
+
+    /// Makes claims of the votes at `position` whose voters are not in `bound_bitmap`.
     #[inline(never)]
-    fn add_unbound_indexes(&mut self, table: &impl VersionTable, slot: Slot, word: usize, planes: BallotWord) {
-        for (mut bits, votes) in planes.into_iter().skip(1).zip(Votes::KINDS) {
-            while bits != 0 {
-                let voter = self.voters[64 * word + bits.trailing_zeros() as usize].voter;
-                if let Some(claim) = self.find_or_insert_claim(table, voter, slot, votes) {
-                    claim.add_votes(slot.end(), votes);
+    fn add_unbound_indexes(
+        &mut self,
+        table: &impl VersionTable,
+        vote_table: &VoteTable,
+        position: usize,
+        slot: Slot,
+        bound_bitmap: &[u64],
+    ) {
+        for (kind, votes) in Votes::KINDS.into_iter().enumerate() {
+            for (word, bits) in vote_table.get_plane(position, 1 + kind).unwrap_or_default().iter().enumerate() {
+                let mut bits = bits & !bound_bitmap.get(word).unwrap_or(&0);
+                while bits != 0 {
+                    let voter = self.voters[64 * word + bits.trailing_zeros() as usize].voter;
+                    if let Some(claim) = self.find_or_insert_claim(table, voter, slot, votes) {
+                        claim.add_votes(slot.end(), votes);
+                    }
+                    bits &= bits - 1;
                 }
-                bits &= bits - 1;
             }
         }
     }
@@ -512,6 +539,7 @@ impl Binder {
                 }
             }
         }
+        versions.iter().for_each(|reference| prefetch_line(&self.chains[reference.slot.sender]));
         versions.retain(|reference| self.search_chain(reference.slot).is_ok());
         versions.sort_unstable_by_key(|reference| reference.slot);
         versions.dedup_by_key(|reference| reference.slot.chain());
@@ -635,6 +663,36 @@ impl Binder {
     }
 }
 
+/// Adds to `ballot` the votes at `position` of the voters on whose branch the version lies: those in `known_bitmap`, and
+/// those whose tag has matched there or at a descendant. Stores them in `branch_bitmap`, and returns whether others have voted.
+fn bind_planes(
+    vote_table: &VoteTable,
+    position: usize,
+    known_bitmap: &[u64],
+    branch_bitmap: &mut [u64],
+    ballot: &mut Ballot,
+) -> bool {
+    run_with_cpu_features(
+        #[inline(always)]
+        || {
+            if let Some(matches) = vote_table.get_plane(position, MATCH_PLANE) {
+                ballot.update_plane(MATCH_PLANE, matches, |bound, bits| bound | bits);
+            }
+            branch_bitmap.copy_from_slice(ballot.get_plane(MATCH_PLANE));
+            branch_bitmap.iter_mut().zip(known_bitmap).for_each(|(bits, known_bits)| *bits |= known_bits);
+            let mut unbound_bits = 0;
+            for plane in MATCH_PLANE + 1..PLANE_COUNT {
+                let Some(voters) = vote_table.get_plane(position, plane) else { continue };
+                ballot.update_plane(plane, voters.iter().zip(&*branch_bitmap), |bound, (bits, branch_bits)| {
+                    unbound_bits |= bits & !branch_bits;
+                    bound | bits & branch_bits
+                });
+            }
+            unbound_bits != 0
+        },
+    )
+}
+
 fn get_queue_index(votes: Votes) -> usize {
     usize::from(!votes.without(Votes::ECHO).is_empty())
 }
@@ -729,7 +787,7 @@ impl<'a, T: VersionTable> ChainRetry<'a, T> {
         for (end, kind) in claim.ends.iter_mut().zip(Votes::KINDS).filter(|(end, _)| **end > 0) {
             match self.locate_end(*end) {
                 Located::Decided => {}
-                Located::Single(version) if self.table.get_branch_bits(version, voter.word()) & voter.bit() != 0 => {
+                Located::Single(version) if self.table.is_on_branch(version, voter) => {
                     self.add_votes(*end, version, voter, kind);
                 }
                 _ => continue,

@@ -7,10 +7,13 @@
 //! | `tips` | Resolves the steps of a frame to slots |
 //! | `binder` | Binds a voter's indexes to message ids, and bounds the memory of unbound votes |
 //! | `vote_table`, `claims` | The votes of one pass by slot, and those that cannot be bound yet |
+//! | `step_cache`, `ballot` | Finds a step in the vote table; carries bound votes to the tallies |
 
 mod announcer;
+mod ballot;
 mod binder;
 mod claims;
+mod step_cache;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
@@ -19,7 +22,7 @@ mod tips;
 mod vote_table;
 
 pub use announcer::Announcer;
+pub use ballot::Ballot;
 pub use binder::{Binder, BoundBallot, BoundVotes, Located, VersionTable};
 pub use claims::Claim;
 pub use subscriptions::{FrameResult, Subscriptions};
-pub use vote_table::BallotWord;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::tips::{ChainNames, SlotKey, TipTable};
+use super::tips::{ChainNames, TipTable};
 use super::{Binder, VersionTable};
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
@@ -76,15 +76,14 @@ pub struct Subscriptions {
     tips: TipTable,
     names: ChainNames,
     frame: Frame,
-    keys: Vec<SlotKey>,
     bucket: Bucket,
 }
 
 impl Subscriptions {
     pub fn new(sample_secret: [u8; 32], tag_size: TagSize) -> Self {
-        let (subscriptions, tips, names, frame, keys, bucket) = Default::default();
+        let (subscriptions, tips, names, frame, bucket) = Default::default();
         let secret = blake3::derive_key("nuhaven 2 tag seeds", &sample_secret);
-        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, tips, names, frame, keys, bucket }
+        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, tips, names, frame, bucket }
     }
 
     pub fn set_kind(&mut self, kind: StreamKind) {
@@ -240,13 +239,15 @@ impl Subscriptions {
         requests
     }
 
-    /// Starts loading what [`Self::handle_frame`] reads first.
-    pub fn prefetch_frame(&self, voter: Voter, bytes: &[u8]) {
-        if let Some(subscription) = self.subscriptions.get(usize::from(voter.number)) {
-            prefetch_value(subscription);
+    /// Starts loading what [`Self::handle_frame`] reads for the next of `frames`, and the pointers for the one after it.
+    pub fn prefetch_frames<'a>(&self, frames: impl Iterator<Item = (Voter, &'a [u8])>) {
+        let mut frames =
+            frames.map_while(|(voter, bytes)| Some((self.subscriptions.get(usize::from(voter.number))?, bytes)));
+        if let Some((subscription, bytes)) = frames.next() {
             prefetch_value(bytes);
             subscription.pending.prefetch_senders(bytes.len());
         }
+        frames.next().into_iter().for_each(|(subscription, _)| prefetch_value(subscription));
     }
 
     pub fn handle_frame(
@@ -374,34 +375,35 @@ impl Subscriptions {
             subscription.has_malformed_frame = true;
             return FrameResult::Malformed;
         }
-        let (frame, names, keys) = (&self.frame, &mut self.names, &mut self.keys);
+        let (frame, names) = (&self.frame, &mut self.names);
         let (chain_tags, step_tags) = frame.tags.split_at(frame.chains.len());
         let mut tips = self.tips.get_tips(voter);
-        frame.chains.iter().for_each(|chain| tips.prefetch_tip(chain.tip.sender));
-        frame.steps[0].iter().for_each(|step| tips.prefetch_tip(step.sender));
+        for chain in &frame.chains {
+            tips.prefetch_tip(chain.tip.sender);
+            names.prefetch_names(chain.tip.sender);
+            binder.prefetch_slot(chain.tip);
+        }
         binder.start_frame(table, voter);
         for (chain, &tag) in frame.chains.iter().zip(chain_tags) {
             if chain.is_current && tips.set_tip(names, chain.tip) {
                 binder.clear_keys();
             }
             let next_index = if chain.ends[3] > 0 { table.get_next_index(chain.tip) } else { 0 };
+            let highest_kind = chain.ends.iter().rposition(|&end| end == chain.tip.end());
             if chain.tip.index() >= next_index {
-                let highest_kind = chain.ends.iter().rposition(|&end| end == chain.tip.end());
                 binder.add_tip(table, voter, chain.tip, tag, highest_kind);
             }
-            for (kind, end) in chain.ends.into_iter().enumerate().filter(|&(_, end)| end > next_index) {
-                binder.add_index(table, voter, chain.tip.with_index(end - 1), kind);
+            for (kind, &end) in chain.ends.iter().enumerate() {
+                if end > next_index && Some(kind) != highest_kind {
+                    binder.add_index(table, voter, chain.tip.with_index(end - 1), kind);
+                }
             }
         }
         let tip_kind = frame.position.kind.tip_votes().0.trailing_zeros() as usize;
-        keys.clear();
-        keys.extend(frame.steps[0].iter().map(|step| tips.advance_tip(step.sender, step.value + 1)));
-        frame.steps[1..].iter().flatten().for_each(|step| tips.prefetch_tip(step.sender));
-        binder.add_tips(table, voter, names, keys, step_tags, tip_kind);
+        let new_tips = tips.advance_tips(&frame.steps[0]).zip(step_tags.iter().copied());
+        binder.add_tips(table, voter, names, new_tips, tip_kind);
         for (kind, steps) in frame.steps.iter().enumerate().skip(1) {
-            keys.clear();
-            keys.extend(steps.iter().map(|step| tips.get_key(step.sender, step.value)));
-            binder.add_indexes(table, voter, names, keys, kind);
+            binder.add_indexes(table, voter, names, tips.iter_keys(steps), kind);
         }
         frame.explicit.iter().for_each(|&(reference, votes)| binder.bind_explicit(table, voter, reference, votes));
         FrameResult::Applied

@@ -220,7 +220,7 @@ fn steps_of_two_incarnations_in_one_pass_count_in_their_own_chains() {
     link.binder.count_table_votes(broadcast);
     for chain in &chains {
         let version = broadcast.locate_version(chain[1].reference()).unwrap();
-        assert_eq!(broadcast.get_branch_bits(version, voter.word()), voter.bit());
+        assert_eq!(broadcast.get_branch_bitmap(version)[voter.word()], voter.bit());
     }
 }
 

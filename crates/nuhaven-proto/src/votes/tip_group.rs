@@ -25,17 +25,43 @@ impl Default for TipGroup {
 impl TipGroup {
     #[inline(always)]
     pub fn get_tip(&self, lane: usize) -> u32 {
-        match (self.offsets[lane], &self.outliers) {
-            (NO_TIP, _) => 0,
-            (OUTLIER, Some(outliers)) => outliers[lane],
-            (offset, _) => self.base + u32::from(offset),
+        match self.offsets[lane] {
+            NO_TIP | OUTLIER => self.get_irregular_tip(lane),
+            offset => self.base + u32::from(offset),
         }
+    }
+
+    #[cold]
+    fn get_irregular_tip(&self, lane: usize) -> u32 {
+        self.outliers.as_ref().filter(|_| self.offsets[lane] == OUTLIER).map_or(0, |outliers| outliers[lane])
     }
 
     pub fn take_tip(&mut self, lane: usize) -> u32 {
         let tip = self.get_tip(lane);
         self.offsets[lane] = NO_TIP;
         tip
+    }
+
+    /// Adds `distance` to a tip that `is_allowed` accepts. Returns the new tip, or 0 if there is none or it is refused.
+    #[inline(always)]
+    pub fn advance_tip(&mut self, lane: usize, distance: u32, is_allowed: impl Fn(u32) -> bool) -> u32 {
+        let offset = u32::from(self.offsets[lane]);
+        if offset != NO_TIP.into() && offset + distance < OUTLIER.into() && is_allowed(self.base + offset) {
+            self.offsets[lane] = (offset + distance) as u8;
+            return self.base + offset + distance;
+        }
+        self.advance_irregular_tip(lane, distance, is_allowed)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn advance_irregular_tip(&mut self, lane: usize, distance: u32, is_allowed: impl Fn(u32) -> bool) -> u32 {
+        let tip = self.get_tip(lane);
+        if tip == 0 || !is_allowed(tip) {
+            return 0;
+        }
+        self.store_tip(lane, tip + distance);
+        tip + distance
     }
 
     /// `tip` must not be 0.

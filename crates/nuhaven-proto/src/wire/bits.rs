@@ -3,6 +3,23 @@
 /// One unaligned load provides so many bits.
 pub const MAX_BIT_COUNT: u32 = 56;
 
+/// See [`BitReader::read_one_offsets`].
+pub const SPARE_OFFSET_COUNT: usize = MAX_BIT_COUNT as usize + 8;
+
+/// For each byte, the offsets of its ones, followed by zeros.
+static ONE_OFFSETS: [[u16; 8]; 256] = {
+    let (mut table, mut byte) = ([[0; 8]; 256], 0);
+    while byte < table.len() {
+        let (mut bits, mut rank) = (byte, 0);
+        while bits != 0 {
+            table[byte][rank] = bits.trailing_zeros() as u16;
+            (bits, rank) = (bits & (bits - 1), rank + 1);
+        }
+        byte += 1;
+    }
+    table
+};
+
 pub struct BitWriter<'a> {
     buffer: &'a mut Vec<u8>,
     bits: u64,
@@ -72,36 +89,48 @@ impl<'a> BitReader<'a> {
         Some((bits >> (width + 1) & mask) + mask)
     }
 
-    /// Reads a code for each one in `bitmap`, and passes that bit's index and the code's value to `handle_code`.
+    /// Reads a code for each one in `bitmap`, and passes that bit's index and the code's value plus one to `handle_code`.
+    /// A code that is longer than [`MAX_BIT_COUNT`] yields a value of at least 2^28.
     #[inline(always)]
-    pub fn read_codes(&mut self, mut bitmap: u64, mut handle_code: impl FnMut(usize, u64) -> Option<()>) -> Option<()> {
+    pub fn read_codes(&mut self, mut bitmap: u64, mut handle_code: impl FnMut(usize, u32)) {
         while bitmap != 0 {
-            let (mut bits, mut bit_count) = (self.peek_bits(), 0);
-            while bitmap != 0 && bit_count + 2 * bits.trailing_zeros() < MAX_BIT_COUNT {
-                let width = bits.trailing_zeros();
-                let mask = (1 << width) - 1;
-                handle_code(bitmap.trailing_zeros() as usize, (bits >> (width + 1) & mask) + mask)?;
-                (bits, bit_count, bitmap) = (bits >> (2 * width + 1), bit_count + 2 * width + 1, bitmap & (bitmap - 1));
-            }
-            self.bit_offset += (bit_count > 0).then_some(bit_count as usize)?;
+            let bits = self.peek_bits();
+            let width = (bits | 1 << (MAX_BIT_COUNT / 2)).trailing_zeros();
+            handle_code(
+                bitmap.trailing_zeros() as usize,
+                (bits >> width >> 1) as u32 & ((1 << width) - 1) | 1 << width,
+            );
+            (self.bit_offset, bitmap) = (self.bit_offset + 2 * width as usize + 1, bitmap & (bitmap - 1));
         }
+    }
+
+    /// Stores the offsets of the next `count` ones in `offsets`, and advances past the last of them. Fails if it has to
+    /// read at an offset above `max_offset`. `offsets` needs [`SPARE_OFFSET_COUNT`] further elements.
+    #[inline(always)]
+    pub fn read_one_offsets(&mut self, offsets: &mut [u16], count: usize, max_offset: u16) -> Option<()> {
+        let (start, mut found_count, mut base) = (self.bit_offset, 0, 0);
+        while found_count < count {
+            (base <= max_offset && self.count_remaining_bits() > 0).then_some(())?;
+            for byte in &self.read_bits(MAX_BIT_COUNT).to_le_bytes()[..MAX_BIT_COUNT as usize / 8] {
+                *offsets[found_count..].first_chunk_mut()? =
+                    ONE_OFFSETS[usize::from(*byte)].map(|offset| base + offset);
+                (found_count, base) = (found_count + byte.count_ones() as usize, base + 8);
+            }
+        }
+        self.bit_offset = start + offsets[..count].last().map_or(0, |&offset| usize::from(offset) + 1);
         Some(())
     }
 
-    /// Fills `offsets` with the offsets of the next ones, and advances past the last of them.
+    /// Reads `width` bits for each of `count` numbers, and sets them in that element of `numbers`, which needs three
+    /// further elements. `width` is at most a quarter of [`MAX_BIT_COUNT`].
     #[inline(always)]
-    pub fn read_one_offsets(&mut self, offsets: &mut [usize]) -> Option<()> {
-        let (start, mut bits) = (self.bit_offset, self.peek_bits() & ((1 << MAX_BIT_COUNT) - 1));
-        for offset in offsets.iter_mut() {
-            while bits == 0 {
-                self.bit_offset += MAX_BIT_COUNT as usize;
-                bits = (self.count_remaining_bits() > 0).then(|| self.peek_bits() & ((1 << MAX_BIT_COUNT) - 1))?;
-            }
-            *offset = self.bit_offset - start + bits.trailing_zeros() as usize;
-            bits &= bits - 1;
+    pub fn read_low_bits(&mut self, numbers: &mut [u16], count: usize, width: u32) {
+        let (end, mask) = (self.bit_offset + count * width as usize, (1 << width) - 1);
+        for block in &mut numbers.as_chunks_mut::<4>().0[..count.div_ceil(4)] {
+            let bits = self.read_bits(4 * width);
+            (0..).zip(block).for_each(|(rank, number)| *number |= (bits >> (rank * width)) as u16 & mask);
         }
-        self.bit_offset = start + offsets.last().map_or(0, |offset| offset + 1);
-        Some(())
+        self.bit_offset = end;
     }
 
     pub fn count_remaining_bits(&self) -> usize {

@@ -195,11 +195,12 @@ fn decode_chain(bytes: &mut &[u8], previous: Slot) -> Option<ChainVotes> {
     let version =
         if flags & VERSION_FLAG == 0 { previous.seq.roster_version() } else { get_varint(bytes)?.try_into().ok()? };
     let (incarnation, index) = (bytes.try_get_u32_le().ok()?, to_index(get_varint(bytes)?)?);
-    let mut decode_end = |kind: u8| {
-        let lag = if flags >> kind & 1 == 1 { get_varint(bytes)?.try_into().ok()? } else { 0 };
-        (index + 1).checked_sub(lag)
-    };
-    let ends = [decode_end(0)?, decode_end(1)?, decode_end(2)?, decode_end(3)?];
+    let mut ends = [index + 1; 4];
+    for (kind, end) in ends.iter_mut().enumerate() {
+        if flags >> kind & 1 == 1 {
+            *end = end.checked_sub(get_varint(bytes)?.try_into().ok()?)?;
+        }
+    }
     let tip = Slot { sender, seq: Seq::new(version, incarnation, index) };
     (version <= Seq::MAX_ROSTER_VERSION).then_some(ChainVotes { tip, ends, is_current: flags & CURRENT_FLAG != 0 })
 }
@@ -213,7 +214,12 @@ fn put_varint(buffer: &mut Vec<u8>, mut value: u64) {
 }
 
 /// Accepts up to 56 bits, so that sums of a few values cannot overflow.
+#[inline(always)]
 fn get_varint(bytes: &mut &[u8]) -> Option<u64> {
+    if let [byte @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return Some((*byte).into());
+    }
     let mut value = 0;
     for shift in (0..56).step_by(7) {
         let byte = bytes.try_get_u8().ok()?;

@@ -11,7 +11,9 @@
 //! (4 bits), the increments of the numbers' high parts in unary, and their low parts of that width. For positions, width
 //! 0 makes it a bitmap. *Values* come in blocks of 56: a bitmap of those above 0, and a code of each of these minus one.
 
-use super::bits::{BitReader, BitWriter, MAX_BIT_COUNT};
+use smallvec::SmallVec;
+
+use super::bits::{BitReader, BitWriter, MAX_BIT_COUNT, SPARE_OFFSET_COUNT};
 use crate::cpu_features::run_with_cpu_features;
 use crate::prefetch::prefetch_value;
 use crate::roster::MAX_MEMBER_COUNT;
@@ -19,6 +21,9 @@ use crate::types::{MemberId, Seq};
 
 const WIDTH_BITS: u32 = 4;
 const SENDER_BITS: u32 = MAX_MEMBER_COUNT.ilog2() + 1;
+
+/// A sequence at peak load needs no allocation.
+type Numbers = SmallVec<[u16; 512]>;
 
 /// A change relative to the voter's tip in the sender's current chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,11 +53,15 @@ impl PartialEq for SenderList {
 }
 
 impl SenderList {
+    /// Must precede the insertion of `max_sender` or a lower sender.
+    #[inline(always)]
+    fn grow_membership(&mut self, max_sender: u16) {
+        self.membership.resize(self.membership.len().max(usize::from(max_sender / 32) + 1), 0);
+    }
+
     #[inline(always)]
     fn insert_senders(&mut self, steps: &[Step]) {
-        let Some(max_sender) = steps.iter().map(|step| step.sender.0).max() else { return };
         let mut length = self.senders.len();
-        self.membership.resize(self.membership.len().max(usize::from(max_sender / 32) + 1), 0);
         self.senders.reserve_exact(steps.len());
         self.senders.resize(length + steps.len(), MemberId(0));
         let (senders, membership) = (&mut self.senders[..], &mut self.membership[..]);
@@ -65,20 +74,26 @@ impl SenderList {
         self.senders.truncate(length);
     }
 
-    /// Removes the senders at the ascending `positions` whose element of `steps` reaches the tip.
+    /// Removes the senders at the ascending `positions` whose element of `steps` reaches the tip. Overwrites `positions`.
     #[inline(always)]
-    fn remove_senders(&mut self, positions: &[usize], steps: &[Step]) {
-        let (mut length, senders, membership) = (self.senders.len(), &mut self.senders[..], &mut self.membership[..]);
-        for (&position, &Step { sender, value }) in positions.iter().zip(steps).rev() {
-            length -= usize::from(value == 0);
-            senders[position] = senders[std::hint::select_unpredictable(value == 0, length, position)];
-            membership[sender.index() / 32] ^= u32::from(value == 0) << (sender.0 % 32);
+    fn remove_senders(&mut self, positions: &mut [u16], steps: &[Step]) {
+        let mut removed_count = 0;
+        for (index, step) in steps[..positions.len()].iter().enumerate() {
+            positions[removed_count] = positions[index];
+            removed_count += usize::from(step.value == 0);
+        }
+        let (length, membership) = (self.senders.len() - removed_count, &mut self.membership[..]);
+        let (senders, removed_positions) = (&mut self.senders[..], &positions[..removed_count]);
+        for (last_position, &position) in (length..senders.len()).zip(removed_positions).rev() {
+            let last = senders[last_position];
+            let sender = std::mem::replace(&mut senders[usize::from(position)], last);
+            membership[sender.index() / 32] ^= 1 << (sender.0 % 32);
         }
         self.senders.truncate(length);
     }
 
     /// Puts the steps of listed senders first, in the list's order, and sorts the others. Returns the listed positions.
-    fn sort_steps(&self, steps: &mut [Step]) -> Vec<usize> {
+    fn sort_steps(&self, steps: &mut [Step]) -> Vec<u16> {
         steps.sort_by_key(|step| step.sender);
         let mut located: Vec<_> = steps.iter().map(|&step| (usize::MAX, step)).collect();
         for (position, sender) in self.senders.iter().enumerate() {
@@ -88,7 +103,7 @@ impl SenderList {
         }
         located.sort_by_key(|&(position, _)| position);
         steps.iter_mut().zip(&located).for_each(|(target, &(_, step))| *target = step);
-        located.iter().map(|&(position, _)| position).take_while(|&position| position != usize::MAX).collect()
+        located.iter().map_while(|&(position, _)| position.try_into().ok()).collect()
     }
 }
 
@@ -102,7 +117,12 @@ impl PendingSenders {
     }
 
     #[inline(always)]
-    fn record_steps(&mut self, kind: usize, positions: &[usize], steps: &[Step]) {
+    fn grow_membership(&mut self, max_sender: Option<u16>) {
+        self.0.iter_mut().for_each(|list| list.grow_membership(max_sender.unwrap_or(0)));
+    }
+
+    #[inline(always)]
+    fn record_steps(&mut self, kind: usize, positions: &mut [u16], steps: &[Step]) {
         if kind > 0 {
             self.0[kind - 1].remove_senders(positions, steps);
         }
@@ -138,14 +158,16 @@ pub fn encode_steps(
         let mut positions = Vec::new();
         if kind > 0 {
             positions = pending.0[kind - 1].sort_steps(&mut steps);
-            write_sequence(&mut writer, positions.iter().enumerate().map(|(rank, position)| position - rank).collect());
+            let numbers = positions.iter().enumerate().map(|(rank, &position)| usize::from(position) - rank);
+            write_sequence(&mut writer, numbers.collect());
         }
         write_sequence(&mut writer, steps[positions.len()..].iter().map(|step| step.sender.index()).collect());
         for block in steps.chunks(MAX_BIT_COUNT as usize) {
             block.iter().for_each(|step| writer.write_bits((step.value > 0).into(), 1));
             block.iter().filter_map(|step| step.value.checked_sub(1)).for_each(|value| writer.write_code(value));
         }
-        pending.record_steps(kind, &positions, &steps);
+        pending.grow_membership(steps.iter().map(|step| step.sender.0).max());
+        pending.record_steps(kind, &mut positions, &steps);
     }
     writer.pad_to_byte();
     buffer.resize(buffer.len().max(min_end), 0);
@@ -162,6 +184,7 @@ pub fn decode_steps<'a>(
     *snapshot = None;
     if reader.read_bits(1) == 1 {
         *pending = PendingSenders([read_sender_list(&mut reader)?, read_sender_list(&mut reader)?]);
+        pending.grow_membership(pending.0.iter().flat_map(|list| &list.senders).map(|sender| sender.0).max());
         *snapshot = Some(pending.clone());
     }
     let size = run_with_cpu_features(
@@ -174,18 +197,22 @@ pub fn decode_steps<'a>(
 /// Returns the size of the input up to the end of the lists.
 #[inline(always)]
 fn read_lists(mut reader: BitReader, lists: &mut [Vec<Step>; 3], pending: &mut PendingSenders) -> Option<usize> {
-    let [mut positions, mut senders] = [(); 2].map(|()| Vec::with_capacity(lists[0].capacity()));
+    let (mut positions, mut senders) = (Numbers::new(), Numbers::new());
     for (kind, steps) in lists.iter_mut().enumerate() {
         steps.clear();
+        let mut listed_count = 0;
         if kind > 0 {
             let candidates = &pending.0[kind - 1].senders[..];
-            read_sequence(&mut reader, &mut positions, candidates.len(), 1)?;
-            steps.extend(positions.iter().map(|&position| Step { sender: candidates[position], value: 0 }));
+            let positions = read_sequence(&mut reader, &mut positions, candidates.len(), 1)?;
+            steps
+                .extend(positions.iter().map(|&position| Step { sender: candidates[usize::from(position)], value: 0 }));
+            listed_count = positions.len();
         }
-        read_sequence(&mut reader, &mut senders, MAX_MEMBER_COUNT, 0)?;
-        steps.extend(senders.iter().map(|&sender| Step { sender: MemberId(sender as u16), value: 0 }));
+        let senders = read_sequence(&mut reader, &mut senders, MAX_MEMBER_COUNT, 0)?;
+        steps.extend(senders.iter().map(|&sender| Step { sender: MemberId(sender), value: 0 }));
         read_values(&mut reader, steps).filter(|()| steps.len() <= MAX_MEMBER_COUNT)?;
-        pending.record_steps(kind, &positions, steps);
+        pending.grow_membership(senders.last().copied());
+        pending.record_steps(kind, &mut positions[..listed_count], steps);
     }
     Some(reader.count_read_bytes())
 }
@@ -196,6 +223,7 @@ fn read_sender_list(reader: &mut BitReader) -> Option<SenderList> {
     for _ in 0..read_length(reader)? {
         steps.push(Step { sender: to_member_id(reader.read_bits(SENDER_BITS))?, value: 0 });
     }
+    list.grow_membership(steps.iter().map(|step| step.sender.0).max().unwrap_or(0));
     list.insert_senders(&steps);
     Some(list)
 }
@@ -207,11 +235,12 @@ fn read_length(reader: &mut BitReader) -> Option<usize> {
 
 #[inline(always)]
 fn read_values(reader: &mut BitReader, steps: &mut [Step]) -> Option<()> {
+    let mut all_bits = 0;
     for block in steps.chunks_mut(MAX_BIT_COUNT as usize) {
         let bitmap = reader.read_bits(block.len() as u32);
-        reader.read_codes(bitmap, |index, code| to_index(code + 1).map(|value| block[index].value = value))?;
+        reader.read_codes(bitmap, |index, value| (block[index].value, all_bits) = (value, all_bits | value));
     }
-    Some(())
+    to_index(all_bits.into()).map(drop)
 }
 
 fn write_sequence(writer: &mut BitWriter, numbers: Vec<usize>) {
@@ -226,23 +255,43 @@ fn write_sequence(writer: &mut BitWriter, numbers: Vec<usize>) {
     numbers.iter().for_each(|&number| writer.write_bits(number as u64 & ((1 << width) - 1), width));
 }
 
-/// Adds `rank_factor` times its rank to each number. Fails unless all results are below `end`.
+/// Returns the numbers, which it stores in `buffer`, each plus `rank_factor` times its rank. Fails unless all are below
+/// `end`, which is at most [`MAX_MEMBER_COUNT`].
 #[inline(always)]
-fn read_sequence(reader: &mut BitReader, numbers: &mut Vec<usize>, end: usize, rank_factor: usize) -> Option<()> {
-    numbers.resize(read_length(reader)?, 0);
-    if numbers.is_empty() {
-        return Some(());
+fn read_sequence<'a>(
+    reader: &mut BitReader,
+    buffer: &'a mut Numbers,
+    end: usize,
+    rank_factor: u16,
+) -> Option<&'a [u16]> {
+    let count = read_length(reader)?;
+    if count == 0 {
+        return Some(&[]);
     }
-    let width = reader.read_bits(WIDTH_BITS) as u32;
-    reader.read_one_offsets(numbers)?;
+    let width = Some(reader.read_bits(WIDTH_BITS) as u32).filter(|&width| width < SENDER_BITS)?;
+    while buffer.len() < count + SPARE_OFFSET_COUNT {
+        buffer.extend_from_slice(&[0; 256]);
+    }
+    // That of the last one. It keeps all results within 16 bits.
+    let max_offset = ((end >> width) + count) as u16;
+    reader.read_one_offsets(buffer, count, max_offset).filter(|()| buffer[count - 1] <= max_offset)?;
     // In a bitmap, the offsets of the ones are the result.
     if (width, rank_factor) != (0, 1) {
+        for (rank, number) in buffer[..count].iter_mut().enumerate() {
+            *number = (*number - rank as u16) << width;
+        }
+        reader.read_low_bits(buffer, count, width);
+        let numbers = &mut buffer[..count];
+        numbers
+            .iter()
+            .zip(&numbers[1..])
+            .fold(true, |is_sorted, (first, second)| is_sorted & (first <= second))
+            .then_some(())?;
         for (rank, number) in numbers.iter_mut().enumerate() {
-            *number = ((*number - rank) << width | reader.read_bits(width) as usize) + rank_factor * rank;
+            *number += rank_factor * rank as u16;
         }
     }
-    let is_ascending = width == 0 || numbers.is_sorted_by(|first, second| first + rank_factor <= *second);
-    (is_ascending && numbers.last() < Some(&end)).then_some(())
+    Some(&buffer[..count]).filter(|numbers| usize::from(numbers[count - 1]) < end)
 }
 
 pub fn to_member_id(value: u64) -> Option<MemberId> {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::cpu_features::run_with_cpu_features;
 use crate::types::MessageId;
 
 /// Chosen by the subscriber, and known only to it and the voter.
@@ -26,51 +27,75 @@ impl TagSize {
 }
 
 /// A key of the pair-multiply-shift hash family, which is strongly universal: for any two ids, chosen without knowledge
-/// of the key, the tags are independent and uniform.
+/// of the key, the tags are independent and uniform. An id is split into limbs of the tag's size, and the arithmetic has
+/// twice that size.
 #[derive(Clone, Debug, Default)]
 pub struct TagKey {
-    words: [u128; 5],
+    words: [[u8; 16]; 5],
     size: TagSize,
 }
 
 impl TagKey {
     pub fn new(seed: TagSeed, size: TagSize) -> Self {
-        let mut bytes = [[0; 16]; 5];
-        blake3::Hasher::new_derive_key("nuhaven 2 tag key").update(&seed).finalize_xof().fill(bytes.as_flattened_mut());
-        Self { words: bytes.map(u128::from_le_bytes), size }
+        let mut words = [[0; 16]; 5];
+        blake3::Hasher::new_derive_key("nuhaven 2 tag key").update(&seed).finalize_xof().fill(words.as_flattened_mut());
+        Self { words, size }
     }
 
     pub fn size(&self) -> TagSize {
         self.size
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn compute_tag(&self, id: &MessageId) -> u64 {
-        self.compute_hash(id) >> (64 - 8 * self.size.byte_count())
+        match self.size {
+            TagSize::Short => self.compute_short_tag(id).into(),
+            TagSize::Long => self.compute_long_tag(id),
+        }
+    }
+
+    /// The eight products are one vector multiplication.
+    #[inline(always)]
+    fn compute_short_tag(&self, id: &MessageId) -> u16 {
+        let get_word = |bytes: &[u8], index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
+        let (key, mut sum) = (self.words.as_flattened(), 0_u32);
+        for index in 0..8 {
+            let limbs = get_word(&id.0, index);
+            let factors =
+                [get_word(key, index).wrapping_add(limbs & 0xffff), get_word(key, 8 + index).wrapping_add(limbs >> 16)];
+            sum = sum.wrapping_add(factors[0].wrapping_mul(factors[1]));
+        }
+        (sum.wrapping_add(get_word(key, 16)) >> 16) as u16
     }
 
     #[inline(always)]
-    fn compute_hash(&self, id: &MessageId) -> u64 {
-        let limbs = id.0.as_chunks().0;
-        let get_term = |index: usize| self.words[index].wrapping_add(u64::from_le_bytes(limbs[index]).into());
+    fn compute_long_tag(&self, id: &MessageId) -> u64 {
+        let (words, limbs) = (self.words.map(u128::from_le_bytes), id.0.as_chunks().0);
+        let get_term = |index: usize| words[index].wrapping_add(u64::from_le_bytes(limbs[index]).into());
         let products = get_term(0).wrapping_mul(get_term(1)).wrapping_add(get_term(2).wrapping_mul(get_term(3)));
-        (products.wrapping_add(self.words[4]) >> 64) as u64
+        (products.wrapping_add(words[4]) >> 64) as u64
     }
 
     /// Appends the tags of `ids`, which complete a frame body.
     pub fn append_tags(&self, ids: &[MessageId], buffer: &mut Vec<u8>) {
         let start = buffer.len();
         buffer.resize(start + ids.len() * self.size.byte_count(), 0);
-        match self.size {
-            TagSize::Short => self.write_tags::<2>(ids, buffer[start..].as_chunks_mut().0),
-            TagSize::Long => self.write_tags::<8>(ids, buffer[start..].as_chunks_mut().0),
-        }
-    }
-
-    fn write_tags<const SIZE: usize>(&self, ids: &[MessageId], tags: &mut [[u8; SIZE]]) {
-        for (tag, id) in tags.iter_mut().zip(ids) {
-            tag.copy_from_slice(&self.compute_hash(id).to_le_bytes()[8 - SIZE..]);
-        }
+        let (key, tags) = (self.clone(), &mut buffer[start..]);
+        run_with_cpu_features(
+            #[inline(always)]
+            move || match key.size {
+                TagSize::Short => {
+                    for (tag, id) in tags.as_chunks_mut().0.iter_mut().zip(ids) {
+                        *tag = key.compute_short_tag(id).to_le_bytes();
+                    }
+                }
+                TagSize::Long => {
+                    for (tag, id) in tags.as_chunks_mut().0.iter_mut().zip(ids) {
+                        *tag = key.compute_long_tag(id).to_le_bytes();
+                    }
+                }
+            },
+        );
     }
 }
 

@@ -59,6 +59,10 @@ pub struct Evictions {
 }
 
 impl Evictions {
+    pub fn has_mismatches(&self) -> bool {
+        self.last_mismatch.is_some()
+    }
+
     /// Returns the voters whose tags must not be tested in `chain`, because they may have had their one attempt. An honest
     /// voter is among them only if the sender has signed two versions of a slot.
     #[inline]

@@ -131,7 +131,7 @@ fn evicted_mismatch_permits_no_second_attempt_to_match_a_tag() {
     fixture.binder.retry_claims(broadcast, &mut vec![chain[1].reference()]);
     for header in &chain {
         let version = broadcast.locate_version(header.reference()).unwrap();
-        let is_bound = |voter: Voter| broadcast.get_branch_bits(version, voter.word()) & voter.bit() != 0;
+        let is_bound = |voter: Voter| broadcast.is_on_branch(version, voter);
         assert_eq!([0, 1].map(|rank| is_bound(fixture.voters[rank])), [false, true]);
     }
 }
