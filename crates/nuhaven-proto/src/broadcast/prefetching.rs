@@ -3,7 +3,7 @@
 
 use super::Broadcast;
 use super::chain::Details;
-use crate::prefetch::{prefetch_line, prefetch_value};
+use crate::prefetch::{load_value, prefetch_value};
 use crate::types::{MemberId, Slot, Votes};
 
 impl Broadcast {
@@ -45,9 +45,9 @@ impl Broadcast {
 
     /// Starts loading the last chain of the sender of each of `slots`, and its version at that index.
     pub(super) fn prefetch_versions(&self, slots: impl Iterator<Item = Slot> + Clone) {
-        slots.clone().for_each(|slot| prefetch_line(&self.chains[slot.sender]));
+        slots.clone().for_each(|slot| load_value(&self.chains[slot.sender]));
         slots.clone().for_each(|slot| match self.chains[slot.sender].last() {
-            Some(chain) => prefetch_value(chain),
+            Some(chain) => load_value(chain),
             None => self.frontier.prefetch_chains(slot.sender),
         });
         for slot in slots {

@@ -80,10 +80,11 @@ impl Engine {
         inputs.sort_by_cached_key(|&(peer, _)| self.broadcast.samples().get_voter(peer).map(|voter| voter.number));
         let mut remaining = inputs.drain(..);
         while let Some((peer, input)) = remaining.next() {
-            self.subscriptions.prefetch_frames(remaining.as_slice().iter().map_while(|(peer, input)| match input {
-                VoterInput::Frame(bytes) => Some((self.broadcast.samples().get_voter(*peer)?, &bytes[..])),
-                VoterInput::Packet(..) => None,
-            }));
+            if let Some((next_peer, VoterInput::Frame(bytes))) = remaining.as_slice().first()
+                && let Some(voter) = self.broadcast.samples().get_voter(*next_peer)
+            {
+                self.subscriptions.prefetch_frame(voter, bytes);
+            }
             let result = match (input, self.broadcast.samples().get_voter(peer)) {
                 (VoterInput::Frame(bytes), Some(voter)) => {
                     self.liveness.record_frame(now, peer);

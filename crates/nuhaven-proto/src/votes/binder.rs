@@ -17,7 +17,8 @@ use smallvec::SmallVec;
 
 use super::ballot::{Ballot, MATCH_PLANE, PLANE_COUNT};
 use super::claims::{ChainClaims, Claim, ClaimUsage};
-use super::tips::{ChainNames, SlotKey};
+use super::tip_table::SlotKey;
+use super::tips::Tips;
 use super::vote_table::{SlotState, VoteTable};
 use crate::broadcast::Ends;
 use crate::cpu_features::run_with_cpu_features;
@@ -25,7 +26,7 @@ use crate::member_table::MemberTable;
 use crate::prefetch::{PREFETCH_BATCH_SIZE, prefetch_line};
 use crate::sample::{Samples, Voter};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
-use crate::wire::TagKey;
+use crate::wire::{Step, TagKey};
 
 /// Applies separately to the ids that a voter has only echoed, and to those with a later vote.
 const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
@@ -260,37 +261,39 @@ impl Binder {
         self.vote_table.prefetch_slot(slot);
     }
 
-    /// Must follow every change of the meaning of a [`SlotKey`].
-    pub(super) fn clear_keys(&mut self) {
-        self.vote_table.clear_keys();
+    /// Must follow every change of the meaning of the [`SlotKey`]s of `sender`.
+    pub(super) fn remove_keys(&mut self, sender: MemberId) {
+        self.vote_table.remove_keys(sender);
     }
 
-    /// Like [`Self::add_tip`], for each key and tag of `tips`.
+    /// Like [`Self::add_tip`], for each of the tip `steps` and its element of `tags`. Advances `tips`.
     pub(super) fn add_tips<T: VersionTable>(
         &mut self,
         table: &mut T,
         voter: Voter,
-        names: &ChainNames,
-        tips: impl Iterator<Item = (SlotKey, u64)>,
+        tips: &mut Tips,
+        steps: &[Step],
+        tags: &[u64],
         kind: usize,
     ) {
-        self.vote_table.add_tips(voter, kind, &self.voters[usize::from(voter.number)].key, tips, &mut self.misses);
-        self.add_misses(table, names, kind, |binder, table, tip, tag| {
+        let new_tips = tips.table.advance_tips(voter.number.into(), steps).zip(tags.iter().copied());
+        self.vote_table.add_tips(voter, kind, &self.voters[usize::from(voter.number)].key, new_tips, &mut self.misses);
+        self.add_misses(table, tips, kind, |binder, table, tip, tag| {
             binder.add_tip(table, voter, tip, tag, Some(kind))
         });
     }
 
-    /// Like [`Self::add_index`], for each element of `keys`.
+    /// Like [`Self::add_index`], for each of `steps`.
     pub(super) fn add_indexes<T: VersionTable>(
         &mut self,
         table: &mut T,
         voter: Voter,
-        names: &ChainNames,
-        keys: impl Iterator<Item = SlotKey>,
+        tips: &Tips,
+        steps: &[Step],
         kind: usize,
     ) {
-        self.vote_table.add_indexes(voter, kind, keys, &mut self.misses);
-        self.add_misses(table, names, kind, |binder, table, slot, _| binder.add_index(table, voter, slot, kind));
+        self.vote_table.add_indexes(voter, kind, tips.table.iter_keys(voter.number.into(), steps), &mut self.misses);
+        self.add_misses(table, tips, kind, |binder, table, slot, _| binder.add_index(table, voter, slot, kind));
     }
 
     /// Collects each of [`Self::misses`] with `add_vote`, and inserts its key.
@@ -298,7 +301,7 @@ impl Binder {
     fn add_misses<T: VersionTable>(
         &mut self,
         table: &mut T,
-        names: &ChainNames,
+        tips: &Tips,
         kind: usize,
         add_vote: impl Fn(&mut Self, &mut T, Slot, u64) -> usize,
     ) {
@@ -306,9 +309,9 @@ impl Binder {
             return;
         }
         let mut misses = std::mem::take(&mut self.misses);
-        misses.iter().for_each(|(key, _)| names.prefetch_names(key.sender));
+        misses.iter().for_each(|(key, _)| tips.prefetch_sender(key.sender));
         let mut slots = SmallVec::<[_; 32]>::with_capacity(misses.len());
-        slots.extend(misses.drain(..).filter_map(|(key, tag)| Some((names.resolve_key(key)?, key, tag))));
+        slots.extend(misses.drain(..).filter_map(|(key, tag)| Some((tips.resolve_key(key)?, key, tag))));
         slots.iter().for_each(|&(slot, ..)| self.vote_table.prefetch_slot(slot));
         table.prefetch_slots(slots.iter().map(|&(slot, ..)| slot));
         for &(slot, key, tag) in &slots {
@@ -397,7 +400,7 @@ impl Binder {
         bound_bitmap: &[u64],
     ) {
         for (kind, votes) in Votes::KINDS.into_iter().enumerate() {
-            for (word, bits) in vote_table.get_plane(position, 1 + kind).unwrap_or_default().iter().enumerate() {
+            for (word, bits) in vote_table.iter_plane(position, 1 + kind).into_iter().flatten().enumerate() {
                 let mut bits = bits & !bound_bitmap.get(word).unwrap_or(&0);
                 while bits != 0 {
                     let voter = self.voters[64 * word + bits.trailing_zeros() as usize].voter;
@@ -675,15 +678,15 @@ fn bind_planes(
     run_with_cpu_features(
         #[inline(always)]
         || {
-            if let Some(matches) = vote_table.get_plane(position, MATCH_PLANE) {
+            if let Some(matches) = vote_table.iter_plane(position, MATCH_PLANE) {
                 ballot.update_plane(MATCH_PLANE, matches, |bound, bits| bound | bits);
             }
             branch_bitmap.copy_from_slice(ballot.get_plane(MATCH_PLANE));
             branch_bitmap.iter_mut().zip(known_bitmap).for_each(|(bits, known_bits)| *bits |= known_bits);
             let mut unbound_bits = 0;
             for plane in MATCH_PLANE + 1..PLANE_COUNT {
-                let Some(voters) = vote_table.get_plane(position, plane) else { continue };
-                ballot.update_plane(plane, voters.iter().zip(&*branch_bitmap), |bound, (bits, branch_bits)| {
+                let Some(voters) = vote_table.iter_plane(position, plane) else { continue };
+                ballot.update_plane(plane, voters.zip(&*branch_bitmap), |bound, (bits, branch_bits)| {
                     unbound_bits |= bits & !branch_bits;
                     bound | bits & branch_bits
                 });

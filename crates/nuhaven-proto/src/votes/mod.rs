@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `announcer` | Encodes this node's durable votes as frames for its subscribers |
 //! | `subscriptions` | Keeps each voter's frames in sequence, and requests what is lost |
-//! | `tips` | Resolves the steps of a frame to slots |
+//! | `tips`, `tip_table` | Resolves the steps of a frame to slots |
 //! | `binder` | Binds a voter's indexes to message ids, and bounds the memory of unbound votes |
 //! | `vote_table`, `claims` | The votes of one pass by slot, and those that cannot be bound yet |
 //! | `step_cache`, `ballot` | Finds a step in the vote table; carries bound votes to the tallies |
@@ -17,7 +17,7 @@ mod step_cache;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
-mod tip_group;
+mod tip_table;
 mod tips;
 mod vote_table;
 

@@ -1,6 +1,6 @@
 //! Maps the steps of one list to their rows in the vote table, with two loads and without a hash.
 
-use super::tips::SlotKey;
+use super::tip_table::SlotKey;
 use crate::member_table::MemberTable;
 use crate::types::MemberId;
 
@@ -17,14 +17,14 @@ pub struct Target {
 
 #[derive(Clone, Copy)]
 struct Cell {
-    tip: u32,
+    code: u32,
     target: Target,
 }
 
-/// No key has this tip.
-const EMPTY_CELL: Cell = Cell { tip: u32::MAX, target: Target { position: 0, row: 0 } };
+/// No key has this code.
+const EMPTY_CELL: Cell = Cell { code: u32::MAX, target: Target { position: 0, row: 0 } };
 
-/// A range of cells that is indexed by the low bits of a tip. The default is the first cell, which stays empty.
+/// A range of cells that is indexed by the low bits of a code. The default is the first cell, which stays empty.
 #[derive(Clone, Copy, Default)]
 struct Ring {
     start: u16,
@@ -33,8 +33,8 @@ struct Ring {
 
 impl Ring {
     #[inline(always)]
-    fn get_index(self, tip: u32) -> usize {
-        usize::from(self.start) + (tip & u32::from(self.mask)) as usize
+    fn get_index(self, code: u32) -> usize {
+        usize::from(self.start) + (code & u32::from(self.mask)) as usize
     }
 
     fn get_range(self) -> std::ops::Range<usize> {
@@ -63,8 +63,8 @@ impl StepCache {
         let (rings, cells) = (self.rings.as_slice(), &self.cells[..]);
         #[inline(always)]
         move |key| {
-            let cell = cells.get(rings.get(key.sender.index())?.get_index(key.tip))?;
-            (cell.tip == key.tip).then_some(cell.target)
+            let cell = cells.get(rings.get(key.sender.index())?.get_index(key.code))?;
+            (cell.code == key.code).then_some(cell.target)
         }
     }
 
@@ -75,28 +75,32 @@ impl StepCache {
         }
         let mut ring = self.rings[key.sender];
         let size = ring.get_range().len();
-        let is_used = |cell: &&Cell| cell.tip != EMPTY_CELL.tip;
+        let is_used = |cell: &&Cell| cell.code != EMPTY_CELL.code;
         if ring.start == 0 {
             self.senders.push(key.sender);
             ring = self.allocate_ring(MIN_RING_SIZE);
-        } else if ![EMPTY_CELL.tip, key.tip].contains(&self.cells[ring.get_index(key.tip)].tip)
+        } else if ![EMPTY_CELL.code, key.code].contains(&self.cells[ring.get_index(key.code)].code)
             && size < MAX_RING_SIZE
             && GROWTH_FACTOR * self.cells[ring.get_range()].iter().filter(is_used).count() >= size
         {
             for index in std::mem::replace(&mut ring, self.allocate_ring(GROWTH_FACTOR * size)).get_range() {
                 if let Some(&cell) = Some(&self.cells[index]).filter(is_used) {
-                    self.cells[ring.get_index(cell.tip)] = cell;
+                    self.cells[ring.get_index(cell.code)] = cell;
                 }
             }
         }
         self.rings[key.sender] = ring;
-        self.cells[ring.get_index(key.tip)] = Cell { tip: key.tip, target };
+        self.cells[ring.get_index(key.code)] = Cell { code: key.code, target };
     }
 
     fn allocate_ring(&mut self, size: usize) -> Ring {
         let start = self.cells.len();
         self.cells.resize(start + size, EMPTY_CELL);
         Ring { start: start as u16, mask: size as u16 - 1 }
+    }
+
+    pub fn remove_sender(&mut self, sender: MemberId) {
+        self.rings[sender] = Ring::default();
     }
 
     pub fn clear(&mut self) {
@@ -112,7 +116,7 @@ mod tests {
     use super::*;
 
     fn create_target(key: SlotKey) -> Target {
-        Target { position: key.sender.0, row: key.tip as u16 }
+        Target { position: key.sender.0, row: key.code as u16 }
     }
 
     #[test]
@@ -120,10 +124,10 @@ mod tests {
         let (mut rng, mut cache) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), StepCache::default());
         let mut hit_count = 0;
         for _ in 0..200_000 {
-            let key = SlotKey { sender: MemberId(rng.random_range(0..200)), tip: rng.random_range(0..600) };
+            let key = SlotKey { sender: MemberId(rng.random_range(0..200)), code: rng.random_range(0..600) };
             let target = cache.create_finder()(key);
             match target {
-                Some(Target { position, row }) => assert_eq!((position, row), (key.sender.0, key.tip as u16)),
+                Some(Target { position, row }) => assert_eq!((position, row), (key.sender.0, key.code as u16)),
                 None => cache.insert(key, create_target(key)),
             }
             hit_count += usize::from(target.is_some());
@@ -134,7 +138,7 @@ mod tests {
     #[test]
     fn consecutive_keys_stay_cached_after_their_ring_has_grown() {
         let mut cache = StepCache::default();
-        let keys = (0..100).map(|rank| SlotKey { sender: MemberId(7), tip: 5000 + rank * 37 % 100 });
+        let keys = (0..100).map(|rank| SlotKey { sender: MemberId(7), code: 5000 + rank * 37 % 100 });
         keys.clone().chain(keys.clone()).for_each(|key| cache.insert(key, create_target(key)));
         assert!(keys.clone().all(|key| cache.create_finder()(key).is_some()));
         cache.clear();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::tips::{ChainNames, TipTable};
+use super::tips::Tips;
 use super::{Binder, VersionTable};
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
@@ -73,17 +73,16 @@ pub struct Subscriptions {
     kind: StreamKind,
     /// Indexed by [`Voter::number`].
     subscriptions: Vec<Subscription>,
-    tips: TipTable,
-    names: ChainNames,
+    tips: Tips,
     frame: Frame,
     bucket: Bucket,
 }
 
 impl Subscriptions {
     pub fn new(sample_secret: [u8; 32], tag_size: TagSize) -> Self {
-        let (subscriptions, tips, names, frame, bucket) = Default::default();
+        let (subscriptions, tips, frame, bucket) = Default::default();
         let secret = blake3::derive_key("nuhaven 2 tag seeds", &sample_secret);
-        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, tips, names, frame, bucket }
+        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, tips, frame, bucket }
     }
 
     pub fn set_kind(&mut self, kind: StreamKind) {
@@ -239,15 +238,10 @@ impl Subscriptions {
         requests
     }
 
-    /// Starts loading what [`Self::handle_frame`] reads for the next of `frames`, and the pointers for the one after it.
-    pub fn prefetch_frames<'a>(&self, frames: impl Iterator<Item = (Voter, &'a [u8])>) {
-        let mut frames =
-            frames.map_while(|(voter, bytes)| Some((self.subscriptions.get(usize::from(voter.number))?, bytes)));
-        if let Some((subscription, bytes)) = frames.next() {
-            prefetch_value(bytes);
-            subscription.pending.prefetch_senders(bytes.len());
-        }
-        frames.next().into_iter().for_each(|(subscription, _)| prefetch_value(subscription));
+    /// Starts loading what [`Self::handle_frame`] reads first.
+    pub fn prefetch_frame(&self, voter: Voter, bytes: &[u8]) {
+        self.subscriptions.get(usize::from(voter.number)).into_iter().for_each(prefetch_value);
+        prefetch_value(bytes);
     }
 
     pub fn handle_frame(
@@ -318,7 +312,7 @@ impl Subscriptions {
             return FrameResult::Deferred;
         }
         if merged.since_number == 0 && partial.is_none() {
-            self.tips.get_tips(voter).clear(&mut self.names);
+            self.tips.clear_voter(voter.number.into());
             subscription.position = StreamPosition { number: 0, ..position };
             binder.start_stream(table, voter, TagKey::new(tag_seed, self.tag_size));
         }
@@ -371,22 +365,24 @@ impl Subscriptions {
         table: &mut impl VersionTable,
     ) -> FrameResult {
         let subscription = &mut self.subscriptions[usize::from(voter.number)];
+        subscription.pending.load_senders(bytes.len());
+        // A frame has a step for about each of its bytes, and a cache line the tips of 64 senders.
+        self.tips.table.load_voter(voter.number.into(), 64 * bytes.len());
         if self.frame.decode_from(bytes, self.tag_size, &mut subscription.pending).is_none() {
             subscription.has_malformed_frame = true;
             return FrameResult::Malformed;
         }
-        let (frame, names) = (&self.frame, &mut self.names);
+        let (frame, tips, number) = (&self.frame, &mut self.tips, usize::from(voter.number));
         let (chain_tags, step_tags) = frame.tags.split_at(frame.chains.len());
-        let mut tips = self.tips.get_tips(voter);
+        tips.table.add_voter(number);
         for chain in &frame.chains {
-            tips.prefetch_tip(chain.tip.sender);
-            names.prefetch_names(chain.tip.sender);
+            tips.prefetch_sender(chain.tip.sender);
             binder.prefetch_slot(chain.tip);
         }
         binder.start_frame(table, voter);
         for (chain, &tag) in frame.chains.iter().zip(chain_tags) {
-            if chain.is_current && tips.set_tip(names, chain.tip) {
-                binder.clear_keys();
+            if chain.is_current && tips.set_tip(number, chain.tip) {
+                binder.remove_keys(chain.tip.sender);
             }
             let next_index = if chain.ends[3] > 0 { table.get_next_index(chain.tip) } else { 0 };
             let highest_kind = chain.ends.iter().rposition(|&end| end == chain.tip.end());
@@ -400,10 +396,12 @@ impl Subscriptions {
             }
         }
         let tip_kind = frame.position.kind.tip_votes().0.trailing_zeros() as usize;
-        let new_tips = tips.advance_tips(&frame.steps[0]).zip(step_tags.iter().copied());
-        binder.add_tips(table, voter, names, new_tips, tip_kind);
+        binder.add_tips(table, voter, tips, &frame.steps[0], step_tags, tip_kind);
         for (kind, steps) in frame.steps.iter().enumerate().skip(1) {
-            binder.add_indexes(table, voter, names, tips.iter_keys(steps), kind);
+            binder.add_indexes(table, voter, tips, steps, kind);
+        }
+        while let Some(sender) = tips.table.move_next_base() {
+            binder.remove_keys(sender);
         }
         frame.explicit.iter().for_each(|&(reference, votes)| binder.bind_explicit(table, voter, reference, votes));
         FrameResult::Applied

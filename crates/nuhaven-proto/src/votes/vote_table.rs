@@ -3,11 +3,11 @@
 
 use super::ballot::{MATCH_PLANE, PLANE_COUNT};
 use super::step_cache::{StepCache, Target};
-use super::tips::SlotKey;
+use super::tip_table::SlotKey;
 use crate::cpu_features::run_with_cpu_features;
 use crate::prefetch::prefetch_line;
 use crate::sample::Voter;
-use crate::types::{MessageId, Slot};
+use crate::types::{MemberId, MessageId, Slot};
 use crate::wire::TagKey;
 
 /// Slots beyond this wait for the next pass.
@@ -29,7 +29,7 @@ pub enum SlotState {
 pub struct SlotVotes {
     pub slot: Slot,
     pub state: SlotState,
-    /// The bitmap of each plane, or [`DISCARD_ROW`] until it has one.
+    /// The row with the bitmap of each plane, or [`DISCARD_ROW`] until it has one.
     rows: [u16; PLANE_COUNT],
 }
 
@@ -43,9 +43,8 @@ pub struct VoteTable {
     entries: Vec<SlotVotes>,
     /// For each of the four votes.
     step_caches: [StepCache; PLANE_COUNT - 1],
-    /// Bitmaps of voters, of `word_count` words each.
-    rows: Vec<u64>,
-    word_count: usize,
+    /// For each 64 voters, their word of each row. The frames of those voters change few cache lines.
+    words: Vec<Vec<u64>>,
 }
 
 impl VoteTable {
@@ -58,17 +57,17 @@ impl VoteTable {
     pub fn reset(&mut self, word_count: usize) {
         self.used_indexes.drain(..).for_each(|index| self.positions[usize::from(index)] = u16::MAX);
         self.entries.clear();
-        self.clear_keys();
-        self.rows.resize(word_count, 0);
-        self.word_count = word_count;
+        self.step_caches.iter_mut().for_each(StepCache::clear);
+        self.words.resize_with(word_count, Vec::new);
+        self.words.iter_mut().for_each(|words| words.resize(1, 0));
     }
 
-    pub fn clear_keys(&mut self) {
-        self.step_caches.iter_mut().for_each(StepCache::clear);
+    pub fn remove_keys(&mut self, sender: MemberId) {
+        self.step_caches.iter_mut().for_each(|cache| cache.remove_sender(sender));
     }
 
     pub fn word_count(&self) -> usize {
-        self.word_count
+        self.words.len()
     }
 
     pub fn is_full(&self) -> bool {
@@ -128,11 +127,11 @@ impl VoteTable {
         keys: impl Iterator<Item = SlotKey>,
         misses: &mut Vec<(SlotKey, u64)>,
     ) {
-        let (find_target, words) = (self.step_caches[kind].create_finder(), &mut self.rows[voter.word()..]);
-        let (word_count, bit) = (self.word_count, voter.bit());
+        let (find_target, words) = (self.step_caches[kind].create_finder(), &mut self.words[voter.word()][..]);
+        let bit = voter.bit();
         for key in keys {
             match find_target(key) {
-                Some(target) => words[usize::from(target.row) * word_count] |= bit,
+                Some(target) => words[usize::from(target.row)] |= bit,
                 None => push_miss(misses, key, 0),
             }
         }
@@ -148,8 +147,8 @@ impl VoteTable {
         tips: impl Iterator<Item = (SlotKey, u64)>,
         misses: &mut Vec<(SlotKey, u64)>,
     ) {
-        let (find_target, words) = (self.step_caches[kind].create_finder(), &mut self.rows[voter.word()..]);
-        let (entries, word_count, bit) = (&self.entries[..], self.word_count, voter.bit());
+        let (find_target, words) = (self.step_caches[kind].create_finder(), &mut self.words[voter.word()][..]);
+        let (entries, bit) = (&self.entries[..], voter.bit());
         run_with_cpu_features(
             #[inline(always)]
             move || {
@@ -158,8 +157,8 @@ impl VoteTable {
                         Some((row, SlotVotes { state: SlotState::Single(id), rows, .. }))
                             if rows[MATCH_PLANE] != DISCARD_ROW && tag_key.compute_tag(id) == tag =>
                         {
-                            words[usize::from(row) * word_count] |= bit;
-                            words[usize::from(rows[MATCH_PLANE]) * word_count] |= bit;
+                            words[usize::from(row)] |= bit;
+                            words[usize::from(rows[MATCH_PLANE])] |= bit;
                         }
                         Some((DISCARD_ROW, _)) => {}
                         _ => push_miss(misses, key, tag),
@@ -173,25 +172,25 @@ impl VoteTable {
     pub fn set_bit(&mut self, position: usize, plane: usize, voter: Voter) {
         let entry = &mut self.entries[position];
         if entry.rows[plane] == DISCARD_ROW && !matches!(entry.state, SlotState::Decided) {
-            entry.rows[plane] = (self.rows.len() / self.word_count) as u16;
-            self.rows.resize(self.rows.len() + self.word_count, 0);
+            entry.rows[plane] = self.words[0].len() as u16;
+            self.words.iter_mut().for_each(|words| words.push(0));
         }
-        self.rows[usize::from(entry.rows[plane]) * self.word_count + voter.word()] |= voter.bit();
+        self.words[voter.word()][usize::from(entry.rows[plane])] |= voter.bit();
     }
 
     pub fn clear_bit(&mut self, position: usize, plane: usize, voter: Voter) {
-        self.rows[usize::from(self.entries[position].rows[plane]) * self.word_count + voter.word()] &= !voter.bit();
+        self.words[voter.word()][usize::from(self.entries[position].rows[plane])] &= !voter.bit();
     }
 
-    /// Returns `None` if no voter has been added to the plane.
+    /// Returns the words of a bitmap, or `None` if no voter has been added to it.
     #[inline(always)]
-    pub fn get_plane(&self, position: usize, plane: usize) -> Option<&[u64]> {
+    pub fn iter_plane(&self, position: usize, plane: usize) -> Option<impl Iterator<Item = u64>> {
         let row = Some(self.entries[position].rows[plane]).filter(|&row| row != DISCARD_ROW)?;
-        Some(&self.rows[usize::from(row) * self.word_count..][..self.word_count])
+        Some(self.words.iter().map(move |words| words[usize::from(row)]))
     }
 
     pub fn remove_voter(&mut self, voter: Voter) {
-        self.rows[voter.word()..].iter_mut().step_by(self.word_count).for_each(|bits| *bits &= !voter.bit());
+        self.words[voter.word()].iter_mut().for_each(|bits| *bits &= !voter.bit());
     }
 }
 

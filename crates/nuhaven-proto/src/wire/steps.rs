@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::bits::{BitReader, BitWriter, MAX_BIT_COUNT, SPARE_OFFSET_COUNT};
 use crate::cpu_features::run_with_cpu_features;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::load_value;
 use crate::roster::MAX_MEMBER_COUNT;
 use crate::types::{MemberId, Seq};
 
@@ -108,11 +108,11 @@ impl SenderList {
 }
 
 impl PendingSenders {
-    /// Starts loading up to `max_count` senders of each list.
-    pub(crate) fn prefetch_senders(&self, max_count: usize) {
+    /// Loads up to `max_count` senders of each list into the cache.
+    pub(crate) fn load_senders(&self, max_count: usize) {
         for list in &self.0 {
-            prefetch_value(&list.senders[..list.senders.len().min(max_count)]);
-            prefetch_value(&list.membership[..]);
+            load_value(&list.senders[..list.senders.len().min(max_count)]);
+            load_value(&list.membership[..]);
         }
     }
 
