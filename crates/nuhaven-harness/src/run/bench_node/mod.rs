@@ -150,7 +150,9 @@ fn create_process(
 async fn measure_node(traffic: &Traffic, process: &NodeProcess, arguments: &BenchNodeArguments) -> Result<Report> {
     let client = Client::new(&process.files.api, &process.files.token)?;
     let startup_deadline = Instant::now() + STARTUP_TIMEOUT;
-    while !client.get_status().await.is_ok_and(|status| status.state == NodeState::Ready) {
+    // A fence opens a session with every member, once per start.
+    let is_fencing = || traffic.promise_count.load(Relaxed) + 1 < traffic.scenario.node_count();
+    while is_fencing() || !client.get_status().await.is_ok_and(|status| status.state == NodeState::Ready) {
         ensure!(process.take_exit_status().is_none(), "the node exited during start-up");
         ensure!(Instant::now() < startup_deadline, "the node is not ready after {STARTUP_TIMEOUT:?}");
         tokio::time::sleep(Duration::from_millis(100)).await;

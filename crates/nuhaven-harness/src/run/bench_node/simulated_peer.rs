@@ -11,7 +11,9 @@ use nuhaven_net::{Config, Endpoint, UdpSocket};
 use nuhaven_proto::config::choose_tag_size;
 use nuhaven_proto::sample::Sample;
 use nuhaven_proto::types::{Class, MemberId, Transmit};
-use nuhaven_proto::wire::{FrameRequest, Packet, Probe, ProbeReply, ShardEntry, ShardPackets};
+use nuhaven_proto::wire::{
+    FencePacket, FenceReply, FrameRequest, Packet, Probe, ProbeReply, ShardEntry, ShardPackets, SignedRequest,
+};
 
 use super::get_address;
 use super::traffic::{Delay, Traffic};
@@ -41,6 +43,9 @@ impl Timer {
 
 pub struct SimulatedPeer {
     member: MemberId,
+    /// A member without a role only answers the fence, and stops at the start of the workload.
+    has_role: bool,
+    has_promised: bool,
     endpoint: Endpoint,
     output: Vec<(Class, Bytes)>,
     voter: Voter,
@@ -67,9 +72,8 @@ pub fn create_peers(traffic: &Traffic, mtu: usize) -> Result<Vec<SimulatedPeer>>
     let mut peers = Vec::new();
     for member in roster.active_ids().filter(|member| member != node) {
         let is_subscriber = subscribers.contains(&member.index());
-        if !(sample.contains(member) || is_subscriber || recipients.contains(&member) || relays.contains(&member)) {
-            continue;
-        }
+        let has_role =
+            sample.contains(member) || is_subscriber || recipients.contains(&member) || relays.contains(&member);
         let address = get_address(member.index());
         let socket = Box::new(UdpSocket::bind(address).with_context(|| format!("cannot bind {address}"))?);
         let (key, config) = (scenario.derive_key(member.index()), Config { mtu, ..Config::default() });
@@ -79,6 +83,8 @@ pub fn create_peers(traffic: &Traffic, mtu: usize) -> Result<Vec<SimulatedPeer>>
         };
         peers.push(SimulatedPeer {
             member,
+            has_role,
+            has_promised: false,
             endpoint: Endpoint::new(socket, &key, member, roster.clone(), config)?,
             output: Vec::new(),
             voter: Voter::new(roster.members.len()),
@@ -101,7 +107,9 @@ pub fn run_peers(traffic: &Traffic, peers: &mut [SimulatedPeer]) {
         && !traffic.is_stopping.load(Relaxed)
     {
         std::thread::sleep(deadline.saturating_sub(origin.elapsed()));
-        deadlines.push(Reverse((peers[index].run_iteration(traffic, origin.elapsed()), index)));
+        if peers[index].has_role || traffic.get_time().is_none() {
+            deadlines.push(Reverse((peers[index].run_iteration(traffic, origin.elapsed()), index)));
+        }
     }
 }
 
@@ -182,6 +190,13 @@ impl SimulatedPeer {
             }
             Packet::MergedFrame(_) => self.subscribe_timer.due_at = Duration::MAX,
             Packet::Unsubscribe(kind) => self.voter.unsubscribe(kind),
+            Packet::Fence(packet) => {
+                let FencePacket::Request(SignedRequest { request, .. }) = *packet else { return };
+                let (nonce, roster_version) = (request.nonce, request.roster_version);
+                let reply = FenceReply { nonce, roster_version, accepted: None, previous: None, slots: Vec::new() };
+                self.send_packet(&Packet::Fence(Box::new(FencePacket::Reply(reply))));
+                traffic.promise_count.fetch_add(usize::from(!std::mem::replace(&mut self.has_promised, true)), Relaxed);
+            }
             Packet::Query(slots) => {
                 let answers = slots.into_iter().map(|slot| self.voter.answer_query(traffic, slot));
                 self.send_packet(&Packet::Answers(answers.collect()));

@@ -1,7 +1,7 @@
 //! The signed workload, and the model of when each member receives a message and votes for it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock, atomic::AtomicBool};
+use std::sync::{Arc, OnceLock, atomic::AtomicBool, atomic::AtomicUsize};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -70,6 +70,8 @@ pub struct Traffic {
     /// The origin of schedule times, set once the node is ready.
     pub start: OnceLock<Instant>,
     pub is_stopping: AtomicBool,
+    /// The members that have answered the fence of the node.
+    pub promise_count: AtomicUsize,
 }
 
 impl Traffic {
@@ -91,6 +93,7 @@ impl Traffic {
             by_slot,
             start,
             is_stopping,
+            promise_count: AtomicUsize::new(0),
         };
         traffic.sign_messages()?;
         Ok(traffic)
