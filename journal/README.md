@@ -40,6 +40,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [congestion-control](congestion-control.md) | Sharing a link with TCP |
 | [uplink-rate](uplink-rate.md) | Finding a slow uplink without a setting |
 | [transport-paths](transport-paths.md) | Routes, packet sizes and name lookups |
+| [node-cost](node-cost.md) | CPU time per delivery: votes, cache misses and the coded layer |
 | [transport-cost](transport-cost.md) | CPU time per packet |
 | [log-format-6](log-format-6.md) | Carriers and the outbox in the log |
 | [working-space](working-space.md) | The size limit bounds history |

@@ -3,6 +3,7 @@
 
 use super::Broadcast;
 use super::chain::Details;
+use crate::message::Header;
 use crate::prefetch::{load_value, prefetch_value};
 use crate::types::{MemberId, Slot, Votes};
 
@@ -41,6 +42,25 @@ impl Broadcast {
     fn get_committed_details(&self, sender: MemberId) -> Option<&Details> {
         let version = self.chains[sender].last()?.versions.front()?;
         version.details.as_deref().filter(|_| version.votes.contains(Votes::COMMIT))
+    }
+
+    /// Starts loading what an admission reads first for `sender`.
+    #[inline]
+    pub fn prefetch_sender(&self, sender: MemberId) {
+        prefetch_value(&self.chains[sender]);
+        prefetch_value(&self.promises[sender]);
+        self.frontier.prefetch_chains(sender);
+    }
+
+    /// Starts loading what the admission, insertion and echo of `headers` read.
+    pub fn prefetch_arrivals<'a>(&self, headers: impl Iterator<Item = &'a Header> + Clone) {
+        for header in headers.clone() {
+            self.prefetch_sender(header.slot().sender);
+            header.links().for_each(|link| self.recorded.prefetch_sender(link.slot.sender));
+        }
+        let members = headers.clone().filter_map(|header| self.roster.members.get(header.slot().sender.index()));
+        members.for_each(|member| load_value(&**member));
+        self.prefetch_versions(headers.map(Header::slot));
     }
 
     /// Starts loading the last chain of the sender of each of `slots`, and its version at that index.

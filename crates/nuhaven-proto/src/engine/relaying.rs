@@ -33,6 +33,8 @@ impl Engine {
             return;
         };
         let (now, descriptor @ Descriptor { first, .. }) = (self.now.monotonic, offer.descriptor);
+        self.broadcast.prefetch_sender(first.sender);
+        self.offer_usage.prefetch_account(first.sender);
         let Some(signing_key) = self.rosters.get_signing_key(first) else {
             return self.roster_sync.handle_advertisement(now, peer, first.seq.roster_version(), &self.rosters);
         };
@@ -83,6 +85,9 @@ impl Engine {
     pub(super) fn relay_messages(&mut self, queues: &dyn SendQueues) {
         let now = self.now.monotonic;
         let (units, corrupt) = self.relay.poll_units(now, |message| self.payloads.verify_payload(message));
+        let headers = units.iter().flat_map(|decoded| &decoded.unit.messages).map(Message::header);
+        headers.clone().for_each(|header| self.usage.prefetch_account(header.slot().sender));
+        self.broadcast.prefetch_arrivals(headers);
         for DecodedUnit { unit, regenerated, last_stripe, .. } in &units {
             for message in &unit.messages {
                 self.decoding_observer.iter().for_each(|observer| _ = observer.send(message.clone()));

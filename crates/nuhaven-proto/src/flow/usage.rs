@@ -32,6 +32,12 @@ impl Share {
 }
 
 impl Usage {
+    /// Starts loading the account of `sender`.
+    #[inline]
+    pub fn prefetch_account(&self, sender: MemberId) {
+        crate::prefetch::prefetch_value(&self.accounts[sender]);
+    }
+
     pub fn charge_quota(&mut self, now: Duration, sender: MemberId, quota: &Quota, size: usize) {
         self.get_quota_delay(now, sender, quota, 1.0);
         self.accounts[sender].messages.add(1.0, f64::INFINITY);

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use super::code::Shards;
 use super::contributions::Contributions;
 use super::unit::{Description, Unit, compute_shard};
 use crate::message::Message;
+use crate::prefetch::load_value;
 use crate::types::{FederationId, MemberId, Slot};
 use crate::wire::{Descriptor, MAX_ROUND, MAX_STRIPE_COUNT, UnitKey};
 
@@ -248,6 +250,18 @@ impl Assembly {
             self.changed
                 .extend(entry.has_work(key, self.contributions.live_count(), self.layout.stripe_count).then_some(key));
         }
+    }
+
+    /// Loads what [`Self::insert_shard`] reads for each of `keys`, one level at a time, so that the cache misses overlap.
+    pub fn load_units(&self, keys: impl Iterator<Item = UnitKey>) {
+        let entries = SmallVec::<[_; 64]>::from_iter(keys.filter_map(|key| self.units.get(&key)));
+        entries.iter().for_each(|&entry| load_value(entry));
+        let collections = entries.iter().filter_map(|entry| match &entry.state {
+            State::Collecting(collection) => Some(&**collection),
+            State::Decoded { .. } => None,
+        });
+        collections.clone().for_each(load_value);
+        collections.for_each(|collection| collection.shards.prefetch_end());
     }
 
     #[inline]

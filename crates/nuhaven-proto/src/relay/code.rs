@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 use rusty_erasure::kernel::Kernels;
 use smallvec::SmallVec;
 
+use crate::prefetch::prefetch_bytes;
+
 /// The vector kernels process a shorter rest of a shard one byte at a time.
 const STRIDE_MULTIPLE: usize = 32;
 
@@ -51,6 +53,12 @@ impl Shards {
     /// Allocates room for `count` shards in all.
     pub fn reserve_shards(&mut self, count: usize) {
         self.bytes.reserve_exact((count * self.stride()).saturating_sub(self.bytes.len()));
+    }
+
+    /// Starts loading the memory at which [`Self::push_shard`] begins to write.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        prefetch_bytes(self.bytes.as_ptr_range().end.cast(), self.stride().min(2 * STRIDE_MULTIPLE));
     }
 
     #[inline]

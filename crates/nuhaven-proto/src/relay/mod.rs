@@ -326,6 +326,7 @@ impl Relay {
         {
             return true;
         }
+        self.assembly.load_units(entries.clone().map(|entry| entry.key));
         let mut cost = 0.0;
         for ShardEntry { key, round, shard } in entries.by_ref() {
             cost += self.limits.get_cost(key.padded_size());

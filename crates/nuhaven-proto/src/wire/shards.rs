@@ -160,6 +160,7 @@ pub struct ShardEntry<'a> {
 }
 
 /// The entries of a packet. A malformed one ends them, and leaves `rest` non-empty.
+#[derive(Clone)]
 pub struct ShardEntries<'a> {
     pub roster_version: u16,
     pub rest: &'a [u8],
