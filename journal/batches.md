@@ -26,3 +26,5 @@ By default the client sends a request only after the previous one is saved. Pend
 
 Documents cross the boundary as JSON, and msgspec converts them to typed classes. A single `publish` is a batch of one line, so there is one retry path.
 The native subscription keeps a second checkpoint that lags by one record, because a copy of 3,000 entries per record would cost more than the record.
+
+A test of `fork` found that parent and child drew the same idempotency keys from the thread's generator, so an equal update of the other process was dropped as a retry. Keys now come from the system.

@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import socket
 import unittest
 from datetime import UTC, datetime, timedelta, timezone
+from unittest import mock
 
 import msgspec
 from local_federation import Node, start_federation, wait_until
@@ -47,6 +49,24 @@ class PublishingTest(unittest.TestCase):
         self.assertIsNone(msgspec.structs.replace(record, payload=record.payload[:-1]).content)
         with self.assertRaisesRegex(PublishError, "exceeds max_payload_size"):
             self.client.publish(os.urandom(70_000))
+
+    def test_text_follows_any_content_type_without_an_exception(self) -> None:
+        for content_type, payload, expected in [
+            ("text/plain;charset=Shift_JIS", b"\x93\x8c\x8b\x9e", "東京"),
+            ("text/plain;charset*=a;charset*0=b", "東".encode(), "東"),
+            ("text/plain;charset=iso-2022-jp-2", b"\x1b.J\x1bNA\xff", None),
+        ]:
+            receipt = self.client.publish(Update(payload, content_type=content_type), timeout=60)
+            record = self.client.get_message(receipt.id)
+            self.assertEqual((record.content_type, record.content, record.text), (content_type, payload, expected))
+
+    def test_proxy_variables_are_ignored(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as proxy:
+            proxy.setblocking(False)
+            url = f"http://127.0.0.1:{proxy.getsockname()[1]}"
+            with mock.patch.dict(os.environ, http_proxy=url, HTTP_PROXY=url, ALL_PROXY=url, no_proxy="", NO_PROXY=""):
+                Client(self.nodes[0].url, token_file=self.nodes[0].token_file).publish("direct", timeout=60)
+            self.assertRaises(BlockingIOError, proxy.accept)
 
     def test_key_returns_the_same_update_or_refuses_other_content(self) -> None:
         update = Update("a", idempotency_key="k", first_attempt=datetime.now(UTC))
@@ -95,11 +115,14 @@ class PublishingTest(unittest.TestCase):
             Client(node.url, "wrong").get_status()
         self.assertEqual(raised.exception.code, "invalid_token")
 
-    def test_forked_process_uses_the_client_of_its_parent(self) -> None:
+    def test_forked_process_uses_the_client_of_its_parent_with_its_own_keys(self) -> None:
+        updates = [Update("alive", subject="fork")] * 6
+        self.client.publish_batch(updates, timeout=60)
         if (process_id := os.fork()) == 0:
             try:
-                self.client.publish(Update("child", subject="fork"), timeout=60)
+                self.client.publish_batch(updates, timeout=60)
             finally:
                 os._exit(0)
         os.waitpid(process_id, 0)
-        self.assertEqual(self.list_texts("fork"), ["child"])
+        self.client.publish_batch(updates, timeout=60)
+        self.assertEqual(self.list_texts("fork"), ["alive"] * 18)

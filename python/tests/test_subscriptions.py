@@ -14,7 +14,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 from local_federation import REPOSITORY, Node, run_command, start_federation, wait_until
-from nuhaven import Client, Delivery, Error, Filter, Subscription, Update, VerificationError
+from nuhaven import Client, Delivery, Error, Filter, NodeError, Subscription, Update, VerificationError
 
 FILTER = Filter(subjects=["order/*"])
 
@@ -81,6 +81,12 @@ class SubscriptionTest(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "outside its filter", self.open_subscription, 0, Filter())
         self.checkpoint_file.write_text("")
         self.assertRaisesRegex(ValueError, "checkpoint is invalid", self.open_subscription, 0)
+
+    def test_node_of_another_federation_refuses_the_checkpoint(self) -> None:
+        with start_federation(1) as (node,), self.assertRaises(NodeError) as raised:
+            node.client.publish("exercise", timeout=60)
+            Subscription(node.client, checkpoint=self.empty_checkpoint).poll_record(60)
+        self.assertEqual(raised.exception.code, "foreign_checkpoint")
 
     def test_node_that_alters_a_record_is_left(self) -> None:
         node = self.nodes[0]

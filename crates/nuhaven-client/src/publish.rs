@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use jiff::Timestamp;
 use nuhaven_proto::message::{MAX_PAYLOAD_SIZE, PayloadEncoding};
+use rand::{TryRng, rngs::SysRng};
 use reqwest::{Method, header::HeaderValue};
 use tokio::time::{Instant, sleep};
 
@@ -70,9 +71,11 @@ impl Publication {
     }
 }
 
-/// Returns 128 random bits in hex.
+/// Returns 128 random bits in hex. They come from the system, because a forked process would repeat its parent's generator.
 pub fn generate_idempotency_key() -> String {
-    format!("{:032x}", rand::random::<u128>())
+    let mut bytes = [0; 16];
+    SysRng.try_fill_bytes(&mut bytes).expect("the system has a source of random numbers");
+    hex::encode(bytes)
 }
 
 impl Client {
