@@ -1,6 +1,6 @@
 //! The checks of the CAP and GeoJSON parsers.
 
-use nuhaven_formats::Document;
+use nuhaven_formats::{Document, feed::FeedEntry};
 use nuhaven_proto::message::AttributeValues;
 
 /// Parses `data`, and `sample` with a range replaced by it, because random bytes are rarely a valid document.
@@ -20,7 +20,29 @@ fn check_document(content: &[u8], content_type: &str) {
     let expires_micros = derived.expires.map(|time| time.as_microsecond().try_into().unwrap());
     let (subject, cancel) = (derived.subject.as_deref(), derived.cancel);
     AttributeValues { subject, cancel, expires_micros, ..AttributeValues::default() }.encode().unwrap();
+    check_feeds(Document::parse(content, content_type).unwrap().unwrap(), subject.unwrap_or_default());
     for geometry in document.into_features().features.into_iter().filter_map(|feature| feature.geometry) {
         geometry.to_string().parse().map(|parsed| [geometry, parsed]).unwrap();
+    }
+}
+
+/// Every feature of a feed is valid, and has the entry's own sender.
+fn check_feeds(document: Document, subject: &str) {
+    let entry = FeedEntry {
+        message_id: String::new(),
+        sender: "member".to_owned(),
+        subject: subject.to_owned(),
+        content_type: String::new(),
+        timestamp: Default::default(),
+        expires: None,
+        priority: Default::default(),
+        bbox: document.derive_attributes().bbox,
+    };
+    if let Document::Alert(alert) = &document {
+        String::from_utf8(entry.format_atom_entry(alert)).unwrap();
+    }
+    for feature in entry.create_features(Some(document), None) {
+        assert_eq!(feature.property("sender").unwrap(), "member");
+        feature.to_string().parse().map(|parsed| [feature, parsed]).unwrap();
     }
 }
