@@ -17,10 +17,26 @@ Only the last option was built. The others were rejected on estimates.
 
 Every loss has one remedy. A gap, an overtaken reader, a damaged sector, a deleted file and an upgrade all mark senders as missing up to a `seq`, and the fetch does the rest.
 
+## Measurements
+
+Four nodes ran as processes on 32 shared EPYC cores, with their data on `tmpfs` and 100,000 entries of 1 KiB. The times are the range of the medians of nine selective queries over HTTP, with 15 requests each.
+
+| Index | Query | Memory per entry | Load average |
+|---|---|---|---|
+| A B-tree of boxed entries | 11 to 39 ms | 220 bytes | 47 |
+| The entries and short subjects inside the B-tree | 21 to 37 ms | 480 bytes | 92 |
+| **One array per sender, and a B-tree of indexes** | 3.4 to 8.8 ms | 420 bytes | 17 |
+
+The loads differ too much to attribute the whole gain to the array. The last two rows also exclude most entries from `near` by a bounding box.
+
+The state's thread takes 0.3 to 0.5 µs per update without a subject, and 6 to 11 µs per update with one. A profile showed 31% in `memmove`, so blocks now refer to the payloads instead of copying them.
+That gained nothing measurable: 6.0 to 10.8 µs before, and 6.5 to 8.7 µs after. Another 30% was the kernel's allocation of file pages. Copying an entry only when its segment is about to be pruned would skip most
+replaced ones, and is the next thing to try. No whole node was compared with release 0.7.0.
+
 ## The limit
 
 A fixed limit per member either refuses a hub's 100,000 entries, or lets 600 hostile members hold 60 million. Shares of one total, by reserved rate, bound the sum at any size.
-The index of hostile entries still raises the [memory bound](../docs/bounds.md#memory) from 508 to 621 MB.
+The index of hostile entries still raises the [memory bound](../docs/bounds.md#memory) by 142 MB.
 
 Receivers apply the limit of the update's own roster version, and drop expired entries by the sender's timestamps, so no clock and no batch size changes the result.
 They evict the oldest entry instead of ignoring the newest, because a sender that has lost its disk must be able to publish an order before it knows its own entries.
