@@ -28,3 +28,22 @@ Documents cross the boundary as JSON, and msgspec converts them to typed classes
 The native subscription keeps a second checkpoint that lags by one record, because a copy of 3,000 entries per record would cost more than the record.
 
 A test of `fork` found that parent and child drew the same idempotency keys from the thread's generator, so an equal update of the other process was dropped as a retry. Keys now come from the system.
+
+## Measurements
+
+`python/tests/benchmark.py`: 100,000 updates of 1 KiB, four nodes, a budget of 30,000 per second, until the last is saved. The machine was never quiet, and up to 25% of its time was stolen. **The target was reached only in the least loaded runs.**
+
+| Load average of 32 cores | Default | `wait=False` |
+|---|---|---|
+| 61, 57 | 7,197 | 5,998 |
+| 39, 39 | 6,767 | 7,037 |
+| 16, 14 | 9,786 | 10,146 |
+| 48, 49 | 5,522 | 5,845 |
+| 34, 29 | 9,993 | 11,626 |
+| 17, 23 | 6,253 | 6,516 |
+
+- The first guess was the scan of all waiters in each iteration of the engine thread. It is under 2% of the profile.
+- Signing was 39% of that thread with `ed25519-zebra`, and is 18% with AWS-LC, which the transport uses already. Its gain alone is known only from these shares: the rates before it, 5,256 to 6,179, had another load and other relays.
+- The rest is flat: the lookup of keys 10%, delivery 13%, the socket 10%. The thread is idle for about a quarter of the time, probably between two requests.
+- Not tried: encoding and uploading the next request during the current one, which could use that quarter.
+- One run each on the same machine: 5,300 per second through `nuhaven batch` and 201 per second of 64 KiB, both with the default budget, and 54 per second in a loop of `publish`.

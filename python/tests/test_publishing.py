@@ -24,7 +24,7 @@ class PublishingTest(unittest.TestCase):
         cls.client = cls.nodes[0].client
 
     def list_texts(self, subject: str) -> list[str | None]:
-        records = self.client.list_history(Filter(subjects=[subject]))
+        records = self.client.list_history(Filter(subjects=[subject]), limit=1000)
         return [record.text for record in records if isinstance(record, Delivery)]
 
     def test_attributes_and_links_arrive_verified(self) -> None:
@@ -116,7 +116,8 @@ class PublishingTest(unittest.TestCase):
         self.assertEqual(raised.exception.code, "invalid_token")
 
     def test_forked_process_uses_the_client_of_its_parent_with_its_own_keys(self) -> None:
-        updates = [Update("alive", subject="fork")] * 6
+        # The child draws other random numbers first, so a few keys would not overlap.
+        updates = [Update("alive", subject="fork")] * 100
         self.client.publish_batch(updates, timeout=60)
         if (process_id := os.fork()) == 0:
             try:
@@ -125,4 +126,4 @@ class PublishingTest(unittest.TestCase):
                 os._exit(0)
         os.waitpid(process_id, 0)
         self.client.publish_batch(updates, timeout=60)
-        self.assertEqual(self.list_texts("fork"), ["alive"] * 18)
+        self.assertEqual(self.list_texts("fork"), ["alive"] * 300)
