@@ -87,7 +87,7 @@ pub struct ScenarioArguments {
     /// Time between signature batches and between log commits
     #[arg(long, value_name = "MS")]
     pub batch_interval_ms: Option<u64>,
-    /// Turn the relay trees off, so that payloads spread by pull alone
+    /// Let no honest node relay, so that payloads spread only from their senders and by pull
     #[arg(long)]
     pub no_relay: bool,
     /// Log size above which a node prunes. The checker accepts gaps only with this option
@@ -100,7 +100,7 @@ pub struct ScenarioArguments {
 pub enum Placement {
     /// Any members
     Random,
-    /// All relays of some stripes, then 60% of the relays of further stripes
+    /// The most common partners of a fifth of the honest nodes
     Relays,
 }
 

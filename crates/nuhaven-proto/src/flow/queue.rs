@@ -32,7 +32,7 @@ const BURST_SECONDS: f64 = 0.2;
 /// The share of the burst that is open to every sender. It covers the time between two polls.
 const MIN_BURST_SHARE: f64 = 0.25;
 /// Above this memory, the newest items of the senders with the highest rank are dropped.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
+const MAX_QUEUED_BYTES: usize = 6 << 20;
 
 /// An item's claim on the queue.
 #[derive(Clone, Copy, Debug)]
@@ -304,7 +304,7 @@ mod tests {
             (FairQueue::new(BUDGET_RATE), create_share(0, 1e4, 1.0), create_share(1, 1e4, 1.0));
         (0..40).for_each(|_| queue.push_item(Duration::ZERO, heavy, 1 << 20, 0));
         queue.poll_items(Duration::ZERO, &mut Recorder(2.0, Vec::new()));
-        assert_eq!((queue.byte_count() >> 20, queue.dropped_count), (17, 23));
+        assert_eq!((queue.byte_count() >> 20, queue.dropped_count), (6, 34));
         queue.poll_items(Duration::ZERO, &mut Recorder(2.0, Vec::new()));
         assert!(!queue.has_room(Duration::ZERO, heavy) && queue.has_room(Duration::ZERO, light));
     }

@@ -18,7 +18,7 @@ use crate::prefetch::load_value;
 use crate::types::{FederationId, MemberId, Slot};
 use crate::wire::{Descriptor, MAX_ROUND, MAX_STRIPE_COUNT, UnitKey};
 
-const UNIT_LIFETIME: Duration = Duration::from_secs(3);
+const UNIT_LIFETIME: Duration = Duration::from_secs(2);
 /// A decoded unit is served for this long.
 const CONTENT_LIFETIME: Duration = Duration::from_millis(800);
 /// The memory that is charged for a shard on top of its bytes.

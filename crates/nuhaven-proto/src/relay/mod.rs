@@ -48,8 +48,8 @@ const DIRECT_BURST_SECONDS: f64 = 2.0;
 /// In time of the whole budget.
 const MAX_OWN_QUEUE_SECONDS: f64 = 0.2;
 /// The undecoded shards of all stripes may take this time of the budget, and at least [`MIN_HELD_BYTES`].
-const HELD_SECONDS: f64 = 3.0;
-const MIN_HELD_BYTES: usize = 32 << 20;
+const HELD_SECONDS: f64 = 2.0;
+const MIN_HELD_BYTES: usize = 20 << 20;
 
 /// An offer that this node may relay once its signature is verified.
 pub struct CheckedOffer {
