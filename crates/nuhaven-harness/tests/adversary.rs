@@ -283,7 +283,14 @@ fn network_with_large_stripes_and_short_tags_tolerates_attacks() {
     let report = serde_json::to_value(simulation.finish()).unwrap();
     assert_attack_is_tolerated(
         &report,
-        &["dropped_payloads", "false_index_frames", "evidence_records", "monitored_votes"],
+        &[
+            "dropped_payloads",
+            "requested_shards",
+            "regenerated_shards",
+            "false_index_frames",
+            "evidence_records",
+            "monitored_votes",
+        ],
     );
     assert_eq!(report["delivered_everywhere"], report["published"]);
     assert!(report["latency_ms"]["p99"].as_f64().unwrap() < 2000.0, "{}", report["latency_ms"]);

@@ -119,10 +119,14 @@ impl Payloads {
         self.arrivals.push(arrival);
     }
 
-    /// Drops the copy of the second root.
+    /// Drops the copy of the second root, and further attempts for the same slot, which the queue would not charge.
     pub fn push_offer(&mut self, arrival: OfferArrival) {
-        if !self.offers.iter().any(|other| other.offer.key == arrival.offer.key && other.signed_id == arrival.signed_id)
-        {
+        let has_same_slot =
+            |offer: &CheckedOffer| offer.description.descriptor.first == arrival.offer.description.descriptor.first;
+        let is_copy = |other: &OfferArrival| {
+            has_same_slot(&other.offer) && (other.peer == arrival.peer || other.signed_id == arrival.signed_id)
+        };
+        if !self.offers.iter().any(is_copy) && !self.verified_offers.iter().any(has_same_slot) {
             self.offers.push(arrival);
         }
     }

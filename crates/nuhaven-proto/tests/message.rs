@@ -63,7 +63,13 @@ fn format_is_stable_and_round_trips() {
     assert_eq!(blake3::hash(&header.bytes()[64..]), header.id().0);
     assert_eq!((header.prior(), header.request_digest()), (draft.prev, [8; 16]));
     assert_eq!(Vec::from_iter(header.attributes().iter()), [(1, &b"road/9"[..]), (200, b"")]);
-    assert_eq!(&blake3::hash(message.bytes()).to_hex()[..16], "d6d67de97dc46680");
+    // Release 0.7.0 wrote a hint for its relay trees at offset 155.
+    let mut released = message.bytes().to_vec();
+    released[155] = 5;
+    let signature = create_key().sign(blake3::hash(&released[64..header.bytes().len()]).as_bytes());
+    released[..64].copy_from_slice(&signature);
+    assert_eq!(&blake3::hash(&released).to_hex()[..16], "d6d67de97dc46680");
+    assert_eq!(Message::decode(released.into()).unwrap().to_content(), message.to_content());
 }
 
 #[test]

@@ -258,6 +258,20 @@ impl Context {
         datagram_count
     }
 
+    /// Offers another sender's `message` to this node's stripe, with a nonce that makes this node a root, and its own signature.
+    pub fn offer_as_root(&mut self, message: &Message) {
+        let Some(stripe) = self.topology.get_stripe(self.own_id) else { return };
+        let Some(nonce) = (0..=u16::MAX).find(|&nonce| self.topology.get_roots(nonce, stripe).contains(&self.own_id))
+        else {
+            return;
+        };
+        let unit = Unit::new(std::slice::from_ref(message), nonce, self.get_data_shard_count());
+        let bytes =
+            unit.encode(self.topology.stripe_count()).sign_offers(self.roster.federation, &self.key).1[stripe].encode();
+        let peers = Vec::from_iter(self.topology.iter_stripe(stripe).filter(|&peer| !self.is_colluder(peer)));
+        peers.into_iter().take(INJECTION_COUNT).for_each(|peer| self.send_bytes(peer, Class::Inject, bytes.clone()));
+    }
+
     /// Pushes `message` whole. A receiver stores it and forwards it to nobody.
     pub fn push_message(&mut self, peers: &[MemberId], message: &Message) {
         peers.iter().for_each(|&peer| self.send_bytes(peer, Class::Push, message.bytes().clone()));

@@ -102,6 +102,14 @@ impl Equivocations {
             let equivocation = Equivocation::new(context, &attempt);
             if attempt.sender == context.own_id {
                 context.counters.increment("equivocation_broadcasts");
+                if matches!(attempt.split, Split::Even(_)) {
+                    // Honest members relay both, and many decode both.
+                    equivocation
+                        .versions
+                        .iter()
+                        .take(2)
+                        .for_each(|version| context.inject_partially(version.clone(), 85));
+                }
                 for &peer in context.honest_members.clone().iter() {
                     let bytes = equivocation.get_version(peer).bytes().clone();
                     // This packet has no effect, except that the handshake is complete before the version is sent.

@@ -85,6 +85,7 @@ impl Attack for ForgedSignatures {
             let slot = slot.with_index(slot.index() + context.rng.random_range(1..20));
             let message = forge_message(context, slot);
             context.counters.increment("forged_messages");
+            context.offer_as_root(&message);
             let peers: [_; RECIPIENT_COUNT] = std::array::from_fn(|_| context.choose_relay_peer());
             context.push_message(&peers, &message);
         }

@@ -727,12 +727,23 @@ fn searching_node_with_a_full_backlog_keeps_voting() {
         let mut run = run_until_pruned(&script);
         run.apply_operations(&[Kill], &[5, 6]);
         run.apply_operations(&[Restart], &[RETURNING]);
+        let (federation, lost_keys) = (run.simulation.roster().roster().federation, std::sync::Mutex::new(Vec::new()));
         let search = SlowSearch::start(&mut run, move |packet| {
             let is_lost = |slot: Slot| loses_pushes && slot.index() % 10 == 9;
+            let mut lost_keys = lost_keys.lock().unwrap();
+            let lost_offer = wire::Offer::decode(&packet.bytes).filter(|wire::Offer { descriptor, .. }| {
+                let mut indexes = descriptor.first.index()..descriptor.last().end();
+                packet.class == Class::Inject && indexes.any(|index| is_lost(descriptor.first.with_index(index)))
+            });
+            let describe = nuhaven_proto::unit::Description::from_offer;
+            lost_keys.extend(lost_offer.iter().map(|offer| describe(offer).compute_identity(federation).1));
             match packet.class {
                 _ if packet.receiver.index() != RETURNING => true,
                 Class::Push => !Header::decode(packet.bytes.clone()).is_ok_and(|header| is_lost(header.slot())),
-                Class::Inject | Class::Shard => !loses_pushes,
+                Class::Inject => lost_offer.is_none(),
+                Class::Shard => {
+                    !wire::ShardEntries::decode(&packet.bytes).unwrap().any(|entry| lost_keys.contains(&entry.key))
+                }
                 _ => true,
             }
         });

@@ -131,6 +131,16 @@ fn restored_ready_vote_completes_a_later_feedback() {
 }
 
 #[test]
+fn burst_of_incarnations_stays_within_the_window() {
+    let mut attack = Attack::start(Script::new());
+    for incarnation in 1..=3 * CHAINS_PER_WINDOW {
+        attack.offer_message(&attack.sign_message(incarnation, incarnation as u8, |_| ()), [0]);
+    }
+    attack.wait_for_votes();
+    assert!((1..=CHAINS_PER_WINDOW as usize).contains(&count_tracked_messages(&mut attack)));
+}
+
+#[test]
 fn full_window_survives_a_restart_and_stops_only_the_echo() {
     let mut attack = Attack::start(Script::new());
     let online_count = require_node_0(&mut attack);

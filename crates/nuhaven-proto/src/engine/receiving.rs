@@ -51,7 +51,7 @@ impl Engine {
             Class::Pull => {
                 self.requester.handle_response(now, peer, reference.slot, bytes.len()) || self.is_missing(reference)
             }
-            // A member passes on another's message at its own expense.
+            // A member that passes on another's message pays for the signature check.
             _ => {
                 self.relay.has_room(now, self.get_share(header))
                     && (peer == reference.slot.sender || self.try_charge(peer, Allowances::SIGNATURE_COST))
@@ -92,6 +92,10 @@ impl Engine {
         };
         let admission =
             if is_accepted { self.broadcast.check_admission(reference, signing_key) } else { Admission::Refused };
+        // A liar could otherwise hide by pushing one message of the unit. A sender can spoil only its own unit this way.
+        if admission == Admission::Known && class == Class::Pull && peer == reference.slot.sender {
+            self.ban_liars(&message);
+        }
         let should_verify = match admission {
             Admission::Refused | Admission::Known => false,
             Admission::Occupied => {
@@ -237,11 +241,8 @@ impl Engine {
         if class == Class::Pull && is_new {
             self.searches.record_arrival(peer, slot);
         }
-        if class == Class::Pull {
-            for liar in self.relay.find_liars(now, message) {
-                self.counters.invalid_signatures += 1;
-                self.payloads.ban_peer(now, liar);
-            }
+        if class != Class::Shard {
+            self.ban_liars(message);
         }
         *match admission {
             Admission::Refused => &mut self.counters.refused_messages,

@@ -77,14 +77,15 @@ impl Engine {
         let share = self.relay.get_unit_share(self.rosters.current().roster(), &descriptor);
         if self.relay.accept_offer(now, offer, share, queues, &mut self.output.transmits) {
             let quota = self.get_quota(descriptor.first.sender);
-            self.offer_usage.charge_quota(now, descriptor.first.sender, &quota, size);
+            let count = usize::from(descriptor.message_count);
+            (0..count).for_each(|_| self.offer_usage.charge_quota(now, descriptor.first.sender, &quota, size / count));
         }
     }
 
     /// Decodes the complete units, verifies them together with all other arrivals, and relays what is due.
     pub(super) fn relay_messages(&mut self, queues: &dyn SendQueues) {
         let now = self.now.monotonic;
-        let (units, corrupt) = self.relay.poll_units(now, |message| self.payloads.verify_payload(message));
+        let (mut units, corrupt) = self.relay.poll_units(now, |message| self.payloads.verify_payload(message));
         let headers = units.iter().flat_map(|decoded| &decoded.unit.messages).map(Message::header);
         headers.clone().for_each(|header| self.usage.prefetch_account(header.slot().sender));
         self.broadcast.prefetch_arrivals(headers);
@@ -98,12 +99,13 @@ impl Engine {
                 );
             }
         }
+        // No sender is charged for a unit that partners have invented, or have made of its earlier messages.
+        let is_stored = |engine: &Self, message: &Message| engine.broadcast.is_stored(message.header().reference());
+        units.retain(|decoded| decoded.regenerated.is_some() && !is_stored(self, &decoded.unit.messages[0]));
         self.accept_arrivals();
         self.payloads.take_verified_offers().into_iter().for_each(|offer| self.accept_offer(offer, queues));
         for decoded in units {
-            // Nobody is charged for a unit that partners have invented.
-            if decoded.regenerated.is_some()
-                && self.broadcast.is_stored(decoded.unit.messages[0].header().reference())
+            if decoded.unit.messages.iter().all(|message| is_stored(self, message))
                 && let Some(offer) = self.relay.regenerate_offer(decoded)
             {
                 self.accept_offer(offer, queues);
@@ -120,6 +122,14 @@ impl Engine {
         let (frontier, transmits) = (self.broadcast.frontier(), &mut self.output.transmits);
         let arrivals = self.relay.poll_queue(now, queues, &|slot| frontier.contains(slot), transmits);
         arrivals.iter().for_each(|arrival| self.store_arrival(arrival));
+    }
+
+    /// Bans those who have corrupted the unit of `message`, which has arrived whole.
+    pub(super) fn ban_liars(&mut self, message: &Message) {
+        for liar in self.relay.find_liars(self.now.monotonic, message) {
+            self.counters.invalid_signatures += 1;
+            self.payloads.ban_peer(self.now.monotonic, liar);
+        }
     }
 
     /// Sends consecutive messages of this node, and returns the bytes sent. `room` bounds a push to all members.

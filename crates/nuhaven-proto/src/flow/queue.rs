@@ -299,13 +299,39 @@ mod tests {
     }
 
     #[test]
+    fn sender_near_the_end_of_its_credit_leaves_the_burst_and_the_uplink_queue_to_others() {
+        let count_sent = |uplink_load, filler_cost| {
+            let (mut queue, mut recorder) = (FairQueue::new(BUDGET_RATE), Recorder(uplink_load, Vec::new()));
+            queue.charge_share(Duration::ZERO, create_share(9, filler_cost, 1.0));
+            queue.push_item(Duration::ZERO, create_share(0, 0.8 * BASE_CREDIT, 1.0), 0, 0);
+            queue.push_item(Duration::ZERO, create_share(1, 1e3, 1.0), 0, 1);
+            queue.poll_items(Duration::ZERO, &mut recorder);
+            recorder.1
+        };
+        assert_eq!([count_sent(0.0, 0.0), count_sent(0.5, 0.0), count_sent(0.0, 1e6)], [vec![1, 0], vec![1], vec![1]]);
+    }
+
+    #[test]
+    fn items_of_one_sender_leave_in_slot_order() {
+        let (mut queue, mut recorder) = (FairQueue::new(BUDGET_RATE), Recorder(0.0, Vec::new()));
+        for index in (0..4).rev() {
+            let share = Share { slot: create_slot(0, 1, index.into()), cost: 1e3, weight: 1.0 };
+            queue.push_item(Duration::ZERO, share, 0, index);
+        }
+        queue.poll_items(Duration::ZERO, &mut recorder);
+        assert_eq!(recorder.1, [0, 1, 2, 3]);
+    }
+
+    #[test]
     fn full_queue_takes_a_light_sender_and_refuses_the_heavy_one() {
         let (mut queue, heavy, light) =
             (FairQueue::new(BUDGET_RATE), create_share(0, 1e4, 1.0), create_share(1, 1e4, 1.0));
+        queue.push_item(Duration::ZERO, light, 0, 1);
         (0..40).for_each(|_| queue.push_item(Duration::ZERO, heavy, 1 << 20, 0));
         queue.poll_items(Duration::ZERO, &mut Recorder(2.0, Vec::new()));
         assert_eq!((queue.byte_count() >> 20, queue.dropped_count), (6, 34));
         queue.poll_items(Duration::ZERO, &mut Recorder(2.0, Vec::new()));
         assert!(!queue.has_room(Duration::ZERO, heavy) && queue.has_room(Duration::ZERO, light));
+        assert_eq!(queue.get_queued_cost(MemberId(1)), light.cost);
     }
 }

@@ -46,6 +46,13 @@ pub enum Event {
     Corrupt(Descriptor),
 }
 
+#[derive(Debug, PartialEq)]
+pub enum Liars {
+    /// Its shards form no code word.
+    Sender,
+    Stripes(Vec<usize>),
+}
+
 pub struct DecodedUnit {
     pub key: UnitKey,
     pub unit: Unit,
@@ -63,6 +70,8 @@ pub struct Layout {
     pub stripe_count: usize,
     /// For the undecoded shards of one stripe. Above it, the older half of them is dropped.
     pub max_held_bytes: usize,
+    /// A unit without a signed offer counts only once so many partners have sent a shard. Fewer could have invented it.
+    pub min_witness_count: usize,
 }
 
 struct Collection {
@@ -95,7 +104,7 @@ struct Entry {
 }
 
 pub struct Assembly {
-    layout: Layout,
+    pub layout: Layout,
     units: HashMap<UnitKey, Entry>,
     /// The times at which units expire, lose their content, and get their next repair.
     expiries: VecDeque<(Duration, UnitKey)>,
@@ -149,13 +158,14 @@ impl Entry {
     }
 
     /// Returns whether the unit can be decoded, or needs its first repair.
-    fn has_work(&self, key: UnitKey, live_count: usize, stripe_count: usize) -> bool {
+    fn has_work(&self, key: UnitKey, live_count: usize, layout: &Layout) -> bool {
         let State::Collecting(collection) = &self.state else { return false };
         let (count, data_count) = (collection.shards.indexes().len(), usize::from(key.data_shard_count));
         let is_spreading = self.queued_at.is_none()
             && count >= data_count.min(live_count).div_ceil(2)
-            && (!self.has_waited || self.has_majority(stripe_count));
+            && (!self.has_waited || self.has_majority(layout.stripe_count));
         collection.pulled_messages.is_none()
+            && (self.description.is_some() || self.stripe_mask.count_ones() as usize >= layout.min_witness_count)
             && (count >= data_count || (is_spreading && collection.repair_count.is_none()))
     }
 }
@@ -241,14 +251,14 @@ impl Assembly {
         (entry.description, entry.queued_at) = (Some(description), Some(now));
         if matches!(entry.state, State::Collecting(_)) {
             self.described.insert((description.descriptor.last(), key));
+            self.changed.extend(entry.has_work(key, self.contributions.live_count(), &self.layout).then_some(key));
         }
     }
 
     pub fn record_turn(&mut self, now: Duration, key: UnitKey) {
         if let Some(entry) = self.units.get_mut(&key) {
             entry.has_waited = entry.queued_at.take().is_some_and(|queued_at| queued_at < now);
-            self.changed
-                .extend(entry.has_work(key, self.contributions.live_count(), self.layout.stripe_count).then_some(key));
+            self.changed.extend(entry.has_work(key, self.contributions.live_count(), &self.layout).then_some(key));
         }
     }
 
@@ -269,6 +279,9 @@ impl Assembly {
         if self.held_bytes[stripe] >= self.layout.max_held_bytes {
             self.remove_shards(stripe, self.layout.max_held_bytes / 2);
         }
+        if round > 0 && !self.units.contains_key(&key) {
+            return;
+        }
         let entry = self.units.entry(key).or_insert_with(|| {
             self.expiries.push_back((now + UNIT_LIFETIME, key));
             let (shards, requested_masks) = (Shards::new(shard.len()), Default::default());
@@ -277,7 +290,7 @@ impl Assembly {
         });
         let is_new_stripe = round == 0 && entry.stripe_mask >> stripe & 1 == 0;
         let live_count = self.contributions.live_count();
-        let had_work = entry.has_work(key, live_count, self.layout.stripe_count);
+        let had_work = entry.has_work(key, live_count, &self.layout);
         entry.stripe_mask |= u32::from(is_new_stripe) << stripe;
         match &mut entry.state {
             State::Decoded { decoded_at, is_own, .. } if is_new_stripe => {
@@ -301,8 +314,7 @@ impl Assembly {
                 }
                 collection.shards.push_shard(index, shard);
                 self.held_bytes[stripe] += collection.get_held_size();
-                self.changed
-                    .extend((!had_work && entry.has_work(key, live_count, self.layout.stripe_count)).then_some(key));
+                self.changed.extend((!had_work && entry.has_work(key, live_count, &self.layout)).then_some(key));
             }
         }
     }
@@ -310,7 +322,7 @@ impl Assembly {
     /// Removes the oldest undecoded shards of `stripe` until `kept_bytes` remain. The corrupt units among those are decoded again.
     pub fn remove_shards(&mut self, stripe: usize, kept_bytes: usize) {
         self.expiries.retain(|&(_, key)| {
-            let Some(entry) = self.units.get_mut(&key).filter(|_| self.held_bytes[stripe] > kept_bytes) else {
+            let Some(entry) = (self.held_bytes[stripe] > kept_bytes).then(|| self.units.get_mut(&key)).flatten() else {
                 return true;
             };
             let State::Collecting(collection) = &mut entry.state else { return true };
@@ -372,10 +384,8 @@ impl Assembly {
     pub fn poll_units(&mut self, now: Duration, mut verify_payload: impl FnMut(&Message) -> bool) -> Vec<DecodedUnit> {
         let mut decoded_units = Vec::new();
         for key in std::mem::take(&mut self.changed) {
-            let Some(entry) = self
-                .units
-                .get(&key)
-                .filter(|entry| entry.has_work(key, self.contributions.live_count(), self.layout.stripe_count))
+            let Some(entry) =
+                self.units.get(&key).filter(|entry| entry.has_work(key, self.contributions.live_count(), &self.layout))
             else {
                 continue;
             };
@@ -442,13 +452,13 @@ impl Assembly {
         }
     }
 
-    /// Takes a verified message that has arrived in another way. Returns the stripes that have sent a false shard of it.
-    pub fn find_liars(&mut self, now: Duration, message: &Message) -> Vec<usize> {
+    /// Takes a verified message that has arrived in another way. Returns who has corrupted its unit, once that is known.
+    pub fn find_liars(&mut self, now: Duration, message: &Message) -> Option<Liars> {
         let slot = message.header().slot();
         let corrupt = self.iter_covering(slot).find(|(_, _, collection)| collection.pulled_messages.is_some());
-        let Some((key, descriptor, _)) = corrupt else { return Vec::new() };
+        let (key, descriptor, _) = corrupt?;
         let Some(Entry { state: State::Collecting(collection), .. }) = self.units.get_mut(&key) else {
-            return Vec::new();
+            return None;
         };
         let messages = collection.pulled_messages.get_or_insert_default();
         let size = messages.iter().chain([message]).map(|message| message.bytes().len()).sum::<usize>();
@@ -458,19 +468,19 @@ impl Assembly {
             messages.insert(position, message.clone());
         }
         if messages.len() < descriptor.message_count.into() {
-            return Vec::new();
+            return None;
         }
         let unit = Unit::new(&std::mem::take(messages), descriptor.nonce, key.data_shard_count);
         // Otherwise the sender has signed shards that form no code word, or other messages.
         if self.confirm_label(key, &unit).is_none() {
-            return Vec::new();
+            return (unit.descriptor == descriptor).then_some(Liars::Sender);
         }
-        let State::Collecting(collection) = &self.units[&key].state else { return Vec::new() };
+        let State::Collecting(collection) = &self.units[&key].state else { return None };
         let false_shards =
             collection.shards.iter().filter(|&(index, shard)| compute_shard(key, &unit.content, index) != shard);
         let stripes = false_shards.map(|(index, _)| get_stripe(index)).collect();
         self.store_content(now, key, &unit.content);
-        stripes
+        Some(Liars::Stripes(stripes))
     }
 }
 

@@ -23,7 +23,7 @@ pub mod unit;
 use std::time::Duration;
 
 pub use assembly::DecodedUnit;
-use assembly::{Assembly, Event, Layout};
+use assembly::{Assembly, Event, Layout, Liars};
 use bytes::Bytes;
 pub use injector::{Injector, Spread};
 use partners::{PAUSE_TIME, Partners, Uplink};
@@ -118,7 +118,13 @@ impl Relay {
             roster_version: roster.version,
             limits,
             partners: Partners::new(member_id, roster.version, &topology),
-            assembly: Assembly::new(Layout { federation: roster.federation, own_stripe, stripe_count, max_held_bytes }),
+            assembly: Assembly::new(Layout {
+                federation: roster.federation,
+                own_stripe,
+                stripe_count,
+                max_held_bytes,
+                min_witness_count: stripe_count / 2 + 1,
+            }),
             queue: FairQueue::new(limits.budget_rate),
             injector: Injector::default(),
             data_shard_count: topology.compute_data_shard_count(1.0),
@@ -295,7 +301,8 @@ impl Relay {
     /// Returns the offer that this node has missed, if it has decoded the unit without one. Losses at roots then do not add to
     /// losses at partners.
     pub fn regenerate_offer(&mut self, DecodedUnit { key, regenerated, .. }: DecodedUnit) -> Option<CheckedOffer> {
-        let (description, shard) = regenerated.filter(|_| !self.assembly.is_described(key))?;
+        let (description, shard) =
+            regenerated.filter(|_| self.assembly.is_decoded(key) && !self.assembly.is_described(key))?;
         self.counters.regenerated_shards += 1;
         Some(CheckedOffer { key, description, shard, root_packet: None })
     }
@@ -368,9 +375,13 @@ impl Relay {
         (units, corrupt)
     }
 
-    /// Takes a pulled message. Returns the partners that have sent a false shard of it, whose other shards are dropped.
+    /// Takes a message that has arrived whole. Returns the members that have corrupted its unit, and drops their other shards.
     pub fn find_liars(&mut self, now: Duration, message: &Message) -> Vec<MemberId> {
-        let stripes = self.assembly.find_liars(now, message);
+        let stripes = match self.assembly.find_liars(now, message) {
+            None => return Vec::new(),
+            Some(Liars::Sender) => return vec![message.header().slot().sender],
+            Some(Liars::Stripes(stripes)) => stripes,
+        };
         for &stripe in &stripes {
             self.assembly.remove_shards(stripe, 0);
             self.assembly.contributions.remove_source(stripe);
@@ -496,6 +507,8 @@ impl Relay {
         let relay_count = sample.iter().filter(|&&member| is_relay(member) && is_responsive(member)).count();
         self.data_shard_count = self.topology.compute_data_shard_count(relay_count as f64 / sample.len() as f64);
         self.assembly.repair_delay = repair_delay;
+        self.assembly.layout.min_witness_count =
+            (self.topology.stripe_count() / 2 + 1).min(self.data_shard_count.into());
     }
 }
 

@@ -21,6 +21,7 @@ impl Fixture {
             own_stripe: OWN_STRIPE,
             stripe_count: 32,
             max_held_bytes: 1 << 20,
+            min_witness_count: 17,
         };
         let unit = Unit::new(&create_messages(1, &[1000, 3000]), 5, 22);
         let mut shards = unit.encode(32).shards;
@@ -57,8 +58,8 @@ impl Fixture {
         self.assembly.events.drain(..).filter_map(to_request).collect()
     }
 
-    fn find_liars(&mut self) -> Vec<usize> {
-        self.unit.messages.iter().rev().flat_map(|message| self.assembly.find_liars(self.now, message)).collect()
+    fn find_liars(&mut self) -> Option<Liars> {
+        self.unit.messages.iter().rev().find_map(|message| self.assembly.find_liars(self.now, message))
     }
 }
 
@@ -128,7 +129,7 @@ fn pulled_messages_show_which_partners_have_lied_and_removing_those_repairs_othe
         assert!(fixture.poll_units().is_empty() && matches!(fixture.assembly.events[..], [Event::Corrupt(_)]));
         fixture
     };
-    assert_eq!(create_corrupt().find_liars(), [0, 15]);
+    assert_eq!(create_corrupt().find_liars(), Some(Liars::Stripes(vec![0, 15])));
     let mut fixture = create_corrupt();
     [0, 15].into_iter().for_each(|stripe| fixture.assembly.remove_shards(stripe, 0));
     assert_eq!(fixture.poll_units()[0].unit.messages, fixture.unit.messages);
@@ -140,7 +141,28 @@ fn sender_that_signs_no_code_word_makes_no_partner_a_liar() {
     fixture.describe_unit();
     fixture.insert_shards(0..31);
     assert!(fixture.poll_units().is_empty() && matches!(fixture.assembly.events[..], [Event::Corrupt(_)]));
-    assert_eq!(fixture.find_liars(), [0; 0]);
+    assert_eq!(fixture.find_liars(), Some(Liars::Sender));
+}
+
+#[test]
+fn minority_of_partners_cannot_invent_a_unit() {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.encoded = Unit::new(&create_messages(1, &[1000]), 5, 11).encode(32);
+    fixture.key = fixture.encoded.description.compute_identity(Default::default()).1;
+    fixture.insert_shards(0..16);
+    for _ in 0..3 {
+        assert!(fixture.poll_units().is_empty() && fixture.take_requests().is_empty());
+        fixture.now += REPAIR_DELAY;
+    }
+    fixture.insert_shards(16..17);
+    assert_eq!(fixture.poll_units().len(), 1);
+}
+
+#[test]
+fn unrequested_further_shard_takes_no_memory() {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.assembly.insert_shard(fixture.now, 0, fixture.key, 1, &fixture.encoded.shards[0]);
+    assert!(fixture.assembly.units.is_empty());
 }
 
 #[test]
