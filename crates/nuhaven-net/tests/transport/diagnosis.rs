@@ -102,8 +102,10 @@ fn initiation_or_rejection_with_another_wire_version_is_reported() {
         (4, true),
         (5, false),
         (5, true),
-        (7, false),
-        (7, true),
+        (6, false),
+        (6, true),
+        (8, false),
+        (8, true),
     ] {
         let mut network = Network::new(2, Config::default(), 0);
         network.endpoints.remove(&1);
