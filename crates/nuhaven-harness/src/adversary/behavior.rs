@@ -248,8 +248,8 @@ mod tests {
             expected.len(),
             Behavior::value_variants().len() - Behavior::FAMILIES.len() - Behavior::STANDALONE_ATTACKS.len()
         );
-        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.select_attacks(7 * 22, 5)), expected);
-        assert_eq!(BTreeSet::from_iter((0..67).flat_map(|seed| Behavior::Mixed.select_attacks(2, seed))), expected);
+        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.select_attacks(147, 5)), expected);
+        assert_eq!(BTreeSet::from_iter((0..74).flat_map(|seed| Behavior::Mixed.select_attacks(2, seed))), expected);
     }
 
     #[test]
