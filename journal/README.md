@@ -13,6 +13,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [recorded-updates](recorded-updates.md) | Receivers compare one index per chain |
 | [one-id-review](one-id-review.md) | An independent attack on that argument and its code |
 | [gap-deadline](gap-deadline.md) | One deadline for pruned history |
+| [coded-stripes](coded-stripes.md) | Erasure-coded stripes instead of relay trees, and their fair queue |
 | [reserved-rates](reserved-rates.md) | Reserved rates, and the fair order that uses them |
 | [overload](overload.md) | The following mode and flow control under overload |
 | [engine-components](engine-components.md) | Components instead of controllers, and the fair order |
@@ -21,8 +22,8 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [tip-binding](tip-binding.md) | Binding votes to ids with per-link tags instead of group hashes |
 | [vote-tag-bounds](vote-tag-bounds.md) | The margin that short tags cost |
 | [threshold-search](threshold-search.md) | Computing the thresholds at every start |
-| [dissemination](dissemination.md) | Relay trees, injection and pull |
-| [dissemination-erasure-coding](dissemination-erasure-coding.md) | Trees instead of erasure coding |
+| [dissemination](dissemination.md) | The relay trees of releases up to 0.7.0 |
+| [dissemination-erasure-coding](dissemination-erasure-coding.md) | An earlier rejection of erasure coding, which [coded-stripes](coded-stripes.md) reverses |
 | [signature-verification](signature-verification.md) | The vectorized batch verifier |
 | [slow-disks](slow-disks.md) | A lookup thread for old history |
 | [lagging-versions](lagging-versions.md) | Memory of undecided versions |
