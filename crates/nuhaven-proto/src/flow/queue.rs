@@ -6,9 +6,8 @@
 //! | Credit | Its *rank* is below 1 | [`CREDIT_SHARE`] of the budget, and the uplink |
 //! | Borrowed | | [`IDLE_SHARE`] of the budget, and an idle uplink |
 //!
-//! The rank is what a sender has lately sent above its reserved rate, plus what it has queued, over its credit. Up to
-//! [`BACKLOG_RANK`] is added for the share of the time in which its served items have waited. The lowest rank goes first.
-//! The burst and the uplink's queue are open to a sender in proportion to what it has left of its credit,
+//! The rank is what a sender has lately sent above its reserved rate, plus what it has queued, over its credit. The lowest
+//! rank goes first. The burst and the uplink's queue are open to a sender in proportion to what it has left of its credit,
 //! because the others would wait at every hop if the heaviest sender could keep them exhausted.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,10 +23,6 @@ const BASE_CREDIT: f64 = 4.0 * MAX_MESSAGE_SIZE as f64;
 const CREDIT_SECONDS: f64 = 4.0;
 /// Usage above the reserved rate is forgotten with this time constant, so a sender recovers from any borrowing.
 const USAGE_SECONDS: f64 = 10.0;
-/// A flood waits all the time, even if it keeps its queue short and gets little. An occasional large message of the same rank
-/// has only begun to wait, and so passes it.
-const BACKLOG_RANK: f64 = 0.5;
-const BACKLOG_SECONDS: f64 = 2.0;
 /// The budget leaves slack on the link. Senders within their credit may use this much, so that a flood within its own
 /// reservation does not stop one that is slightly above its rate.
 const CREDIT_SHARE: f64 = 1.1;
@@ -74,24 +69,15 @@ struct SenderQueue<T> {
     /// What the reserved rate has paid since the queue was last empty, and no item has taken.
     paid_cost: f64,
     paid_at: Duration,
-    /// When it was last empty or served.
-    waiting_since: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
     excess_cost: f64,
-    /// The recent share of the time in which its items have waited, at the last charge.
-    backlog_share: f64,
     updated_at_seconds: f64,
 }
 
 impl Usage {
-    /// The time up to `idle_until` has been without a wait.
-    fn get_backlog_share(&self, idle_until: Duration) -> f64 {
-        self.backlog_share / (1.0 + (idle_until.as_secs_f64() - self.updated_at_seconds).max(0.0) / BACKLOG_SECONDS)
-    }
-
     fn get_excess_cost(&self, now: Duration, weight: f64) -> f64 {
         let seconds = now.as_secs_f64() - self.updated_at_seconds;
         ((self.excess_cost - weight * seconds) / (1.0 + seconds / USAGE_SECONDS)).max(0.0)
@@ -134,10 +120,9 @@ impl<T> FairQueue<T> {
 
     /// Returns the rank that the sender would have with `share` queued too.
     pub fn get_rank(&self, now: Duration, Share { slot, cost, weight }: Share) -> f64 {
-        let (usage, queue) = (&self.usages[slot.sender], self.sender_queues.get(&slot.sender));
-        let (queued_cost, idle_until) = queue.map_or((0.0, now), |queue| (queue.cost, queue.waiting_since));
-        (usage.get_excess_cost(now, weight) + queued_cost + cost) / (BASE_CREDIT + weight * CREDIT_SECONDS)
-            + BACKLOG_RANK * usage.get_backlog_share(idle_until)
+        let queued_cost = self.get_queued_cost(slot.sender);
+        (self.usages[slot.sender].get_excess_cost(now, weight) + queued_cost + cost)
+            / (BASE_CREDIT + weight * CREDIT_SECONDS)
     }
 
     /// Returns whether the budget has room for a sender with `rank`.
@@ -153,14 +138,9 @@ impl<T> FairQueue<T> {
         rank < 1.0 || self.is_within_budget(now, rank)
     }
 
-    pub fn charge_share(&mut self, now: Duration, share: Share) {
-        let queue = self.sender_queues.get_mut(&share.slot.sender);
-        let waiting_since = queue.map_or(now, |queue| std::mem::replace(&mut queue.waiting_since, now));
-        let (usage, Share { cost, weight, .. }) = (&mut self.usages[share.slot.sender], share);
-        let idle_share = (1.0 - usage.get_backlog_share(waiting_since))
-            / (1.0 + (now - waiting_since).as_secs_f64() / BACKLOG_SECONDS);
-        let excess_cost = usage.get_excess_cost(now, weight) + cost;
-        *usage = Usage { excess_cost, backlog_share: 1.0 - idle_share, updated_at_seconds: now.as_secs_f64() };
+    pub fn charge_share(&mut self, now: Duration, Share { slot, cost, weight }: Share) {
+        let excess_cost = self.usages[slot.sender].get_excess_cost(now, weight) + cost;
+        self.usages[slot.sender] = Usage { excess_cost, updated_at_seconds: now.as_secs_f64() };
         for (bucket, share) in self.buckets.iter_mut().zip([CREDIT_SHARE, IDLE_SHARE]) {
             bucket.drain(now, self.budget_rate * share);
             bucket.add(cost, 2.0 * (self.budget_rate * BURST_SECONDS).max(cost));
@@ -173,8 +153,7 @@ impl<T> FairQueue<T> {
     }
 
     pub fn push_item(&mut self, now: Duration, share: Share, byte_count: usize, item: T) {
-        let create_queue =
-            || SenderQueue { entries: VecDeque::new(), cost: 0.0, paid_cost: 0.0, paid_at: now, waiting_since: now };
+        let create_queue = || SenderQueue { entries: VecDeque::new(), cost: 0.0, paid_cost: 0.0, paid_at: now };
         let queue = self.sender_queues.entry(share.slot.sender).or_insert_with(create_queue);
         let byte_count = byte_count + 2 * size_of::<Entry<T>>();
         let position = queue.entries.partition_point(|entry| entry.share.slot <= share.slot);
@@ -225,8 +204,8 @@ impl<T> FairQueue<T> {
                 if !(is_obsolete || queue.paid_cost >= share.cost || has_capacity() || outlet.is_due(item)) {
                     break;
                 }
-                self.charge_share(now, share);
                 let Entry { item, .. } = self.remove_entry(sender, VecDeque::pop_front);
+                self.charge_share(now, share);
                 if !is_obsolete {
                     outlet.send_item(item);
                 }
@@ -330,23 +309,6 @@ mod tests {
             recorder.1
         };
         assert_eq!([count_sent(0.0, 0.0), count_sent(0.5, 0.0), count_sent(0.0, 1e6)], [vec![1, 0], vec![1], vec![1]]);
-    }
-
-    #[test]
-    fn large_item_passes_a_flood_with_short_queues() {
-        let (mut queue, mut recorder) = (FairQueue::new(BUDGET_RATE), Recorder(0.0, Vec::new()));
-        for now in (0..150).map(|step| STEP * step) {
-            for sender in 1..600 {
-                if queue.get_queued_cost(MemberId(sender)) < 6e3 {
-                    queue.push_item(now, create_share(sender, 3e3, 4e3), 0, sender);
-                }
-            }
-            queue.charge_share(now, create_share(600, 8.5e6 / 50.0, 8e6));
-            queue.poll_items(now, &mut recorder);
-        }
-        queue.push_item(STEP * 150, create_share(0, 65e3, 1e3), 0, 0);
-        queue.poll_items(STEP * 150, &mut recorder);
-        assert_eq!(queue.get_queued_cost(MemberId(0)), 0.0);
     }
 
     #[test]
