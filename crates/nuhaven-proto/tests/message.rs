@@ -47,6 +47,16 @@ fn encode_format_1() -> Message {
     Message::decode([&signature[..], &header, &message.payload()].concat().into()).unwrap()
 }
 
+/// Release 0.7.0 wrote a hint for its relay trees at offset 155.
+fn encode_release_0_7_0() -> Message {
+    let message = sign_modified(|_| {}).unwrap();
+    let mut bytes = message.bytes().to_vec();
+    bytes[155] = 5;
+    let signature = create_key().sign(blake3::hash(&bytes[64..message.header().bytes().len()]).as_bytes());
+    bytes[..64].copy_from_slice(&signature);
+    Message::decode(bytes.into()).unwrap()
+}
+
 fn sign_modified(modify: impl FnOnce(&mut Draft)) -> Result<Message, MessageError> {
     let mut draft = create_draft();
     modify(&mut draft);
@@ -63,13 +73,9 @@ fn format_is_stable_and_round_trips() {
     assert_eq!(blake3::hash(&header.bytes()[64..]), header.id().0);
     assert_eq!((header.prior(), header.request_digest()), (draft.prev, [8; 16]));
     assert_eq!(Vec::from_iter(header.attributes().iter()), [(1, &b"road/9"[..]), (200, b"")]);
-    // Release 0.7.0 wrote a hint for its relay trees at offset 155.
-    let mut released = message.bytes().to_vec();
-    released[155] = 5;
-    let signature = create_key().sign(blake3::hash(&released[64..header.bytes().len()]).as_bytes());
-    released[..64].copy_from_slice(&signature);
-    assert_eq!(&blake3::hash(&released).to_hex()[..16], "d6d67de97dc46680");
-    assert_eq!(Message::decode(released.into()).unwrap().to_content(), message.to_content());
+    let released = encode_release_0_7_0();
+    assert_eq!(&blake3::hash(released.bytes()).to_hex()[..16], "d6d67de97dc46680");
+    assert_eq!(released.to_content(), message.to_content());
 }
 
 #[test]
@@ -85,7 +91,7 @@ fn format_1_decodes_and_is_carried_only_with_a_new_seq() {
 
 #[test]
 fn carrier_has_its_own_slot_and_the_fields_of_its_original() {
-    let original = sign_modified(|_| {}).unwrap();
+    let original = encode_release_0_7_0();
     let carrier = sign_carrier(&original, |carrier| carrier.prev = None).unwrap();
     let header = carrier.header();
     assert_eq!((header.slot().seq, header.prev()), (Seq::new(2, Seq::MIN_TERM, 0), None));
