@@ -3,7 +3,56 @@
 **Problem.** On shared hosts a node gets a third of a core, and one starved node sets the p99. A voter must need at most 0.75 of
 the CPU time of ddf6299 in `bench-node`, with a goal of 0.5.
 
-## Method
+**Result.** With coded stripes, a node needs **1.24 times** the CPU of ddf6299 without AVX-512, so **the requirement is missed**.
+Votes and rules take 30% less time in a replay. In the whole node these changes save about 5%, which is within the noise.
+
+## The whole node
+
+`nuhaven-harness bench-node --nodes 3000 --rate 2000 --duration 20`, release profile, in µs per delivery. An otherwise idle 32-core AMD EPYC
+virtual machine (family 25) **without AVX-512**. The two commits alternated three times, and the five settings of each run ran at once.
+The first two settings ran twice in each, and a semicolon separates those. Every run in the first table delivered every message.
+
+| Setting | ddf6299 | Stripes and these changes | Ratio of medians |
+|---|---|---|---|
+| MTU 1,500 | 122, 127, 124; 121, 127, 123 | 166, 147, 154; 166, 149, 157 | 1.24; 1.28 |
+| MTU 60,000 | 119, 125, 123; 117, 125, 123 | 161, 147, 156; 162, 145, 150 | 1.27; 1.22 |
+| MTU 1,500, `--batch-interval-ms 31` | 116, 122, 119 | 153, 136, 143 | 1.20 |
+| Packets/s in and out, MTU 1,500 | 11,800, 11,200 | 17,300, 14,900 | |
+| Packets/s in and out, MTU 60,000 | 5,400, 5,200 | 7,300, 7,000 | |
+| Peak resident memory, MB | 97 to 101 | 119 to 139 | |
+
+The longer batch interval saves 7%, and adds 15 ms to the p99 of 744. A second series, on another such machine, isolates these changes:
+
+| Setting | Stripes alone | With these changes |
+|---|---|---|
+| MTU 1,500 | 161, 169, 179; 164, 174, 182 | 165, 142, 174; 159, 151, 170 |
+| MTU 60,000 | 163, 165, 180 | 156, 147, 167 |
+| `--cpu-limit 0.3`, p99 in ms | 876, 1,077, 1,206 | 831, 813, 1,134 |
+| `--cpu-limit 0.2`, p99 in ms | no result in 64 s, 31,049, no result in 64 s | 30,101, 12,826, no result in 64 s |
+
+**A node with 60% of the CPU that it needs misses its 2 s by far.** It stops voting and still falls behind; the cause was not traced.
+Not measured: the ratio with AVX-512, the cost under attack, and the two gossip libraries.
+
+## What stands in the way
+
+Shares of the engine thread in all samples of the node, in percent, on the loaded machine below, which has AVX-512. The run with stripes was
+following for most of the time and had the endless fence (see below), so it understates votes and packets.
+
+| Part | Trees, before these changes | Stripes, before the hints for shards |
+|---|---|---|
+| Votes and rules | 35 | 17 |
+| Kernel | 18 | 14 |
+| Signatures, without handshakes | 5 | 9 |
+| BLAKE3 | 2 | 4 |
+| Looking up and storing shards; decoding | | 8; 2.5 |
+| Copies and the allocator | 7 | 12 |
+
+- A node checks about 3,600 signatures per second instead of 2,000, because each unit has its own. Without AVX-512 each takes about 18 µs
+  ([signature-verification.md](signature-verification.md)), so by calculation the offers add 14 µs per delivery. One signature for a unit and its last message would remove that, at the price of a message format that depends on the code.
+- Each payload byte is decrypted 1.45 times, and copied to a packet, its unit, the decoded content and the log.
+- With trees, no function had over 5% of the samples. What remains needs fewer frames, signatures and batches, not faster loops.
+
+## Method of the replay
 
 A 32-core AMD EPYC virtual machine (family 25, AVX-512) without performance counters, at a load average of 20 to 115. There
 `bench-node` took 200 to 250 µs per delivery at ddf6299, and fell into following in several runs, so it could compare nothing.
