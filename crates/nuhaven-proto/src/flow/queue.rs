@@ -28,9 +28,11 @@ const USAGE_SECONDS: f64 = 10.0;
 const CREDIT_SHARE: f64 = 1.1;
 /// Capacity is idle below this share of the budget.
 const IDLE_SHARE: f64 = 0.95;
-const BURST_SECONDS: f64 = 0.2;
+/// The traffic of one second at the budget has a standard deviation of about 0.05 s. A burst must hold many of those, or the
+/// honest senders with the highest rank would wait for all others.
+const BURST_SECONDS: f64 = 0.5;
 /// The share of the burst that is open to every sender. It covers the time between two polls.
-const MIN_BURST_SHARE: f64 = 0.25;
+const MIN_BURST_SHARE: f64 = 0.1;
 /// Above this memory, the newest items of the senders with the highest rank are dropped.
 const MAX_QUEUED_BYTES: usize = 6 << 20;
 
@@ -143,7 +145,7 @@ impl<T> FairQueue<T> {
         self.usages[slot.sender] = Usage { excess_cost, updated_at_seconds: now.as_secs_f64() };
         for (bucket, share) in self.buckets.iter_mut().zip([CREDIT_SHARE, IDLE_SHARE]) {
             bucket.drain(now, self.budget_rate * share);
-            bucket.add(cost, 2.0 * (self.budget_rate * BURST_SECONDS).max(cost));
+            bucket.add(cost, self.budget_rate * BURST_SECONDS + cost);
         }
     }
 
@@ -308,7 +310,7 @@ mod tests {
             queue.poll_items(Duration::ZERO, &mut recorder);
             recorder.1
         };
-        assert_eq!([count_sent(0.0, 0.0), count_sent(0.5, 0.0), count_sent(0.0, 1e6)], [vec![1, 0], vec![1], vec![1]]);
+        assert_eq!([count_sent(0.0, 0.0), count_sent(0.5, 0.0), count_sent(0.0, 2e6)], [vec![1, 0], vec![1], vec![1]]);
     }
 
     #[test]
