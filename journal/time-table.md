@@ -173,3 +173,8 @@ The crash was `--faults crash --fault-fraction 0.05 --fault-at 30 --fault-durati
 - **The attackers' hosts were up to 98% busy**, so the attacks may have been weaker, and their relaying slower, than in the simulator.
 
 The order of work stays: fewer packets and bytes per node, then a send window that tolerates slow decisions, then the vote interval. Whether a node with a core and a link of its own meets the target is still known only from simulations.
+
+## Scale model with three nodes per host
+
+**Question.** Six nodes share about 90 MB/s and 1.7 cores of a host, which is less than the links and CPUs of the benchmark. Do real processes and networks keep the simulated result
+once each node has twice that? If they do, the hosts were the limit; if not, the simulator lacks something. One machine cannot run 512 nodes at peak, so this takes 172 four-core hosts for about 10 minutes.
