@@ -12,7 +12,7 @@ use crate::config::GAP_DEADLINE;
 use crate::flow::{Allowances, Share};
 use crate::history::LogHistory;
 use crate::message::Message;
-use crate::repair::{DamagedMessages, Extent, PullLimits, PullPlan, QueryInput};
+use crate::repair::{DamagedMessages, Extent, PullLimits, PullPlan, QueryInput, compute_byte_limit};
 use crate::sample::Voter;
 use crate::storage::{FinishedLookup, Found, Gap, Lookup, Purpose, Record};
 use crate::sync::Demand;
@@ -88,7 +88,7 @@ impl Engine {
                 uplink_rate: self.limits.uplink_rate,
             };
             for ((peer, extent), batch) in self.requester.poll_requests(now, limits, queues, peers, plan_pull) {
-                self.send_pull(peer, &batch.targets, extent, batch.get_byte_limit());
+                self.send_pull(peer, &batch.targets, extent, compute_byte_limit(batch.expected_bytes) as u32);
             }
         }
         let cancellations = std::mem::take(&mut self.requester.cancellations);

@@ -19,6 +19,6 @@ mod window;
 
 pub use damage::DamagedMessages;
 pub use queries::{QUERY_INTERVAL, Queries, QueryInput};
-pub use requester::{PullLimits, PullPlan, Requester};
+pub use requester::{PullLimits, PullPlan, Requester, compute_byte_limit};
 pub use responder::{Extent, Responder};
 pub use search::Searches;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::Extent;
-use super::sources::{Request, Sources, Stage, get_cycle_time, get_hedge_delay};
+use super::sources::{Request, Sources, Stage, get_hedge_delay};
 use super::window::PullWindow;
 use crate::broadcast::Certainty;
 use crate::flow::{Bucket, Rate};
@@ -61,14 +61,12 @@ pub struct PullLimits {
 #[derive(Default)]
 pub struct PullBatch {
     pub targets: Vec<Target>,
-    expected_bytes: usize,
+    pub expected_bytes: usize,
 }
 
-impl PullBatch {
-    /// Leaves room for the usual variation of sizes, so a responder defers targets only if the estimates are wrong.
-    pub fn get_byte_limit(&self) -> u32 {
-        (2 * self.expected_bytes + MAX_MESSAGE_SIZE) as u32
-    }
+/// Leaves room for the usual variation of sizes, so a responder defers targets only if the estimates are wrong.
+pub fn compute_byte_limit(expected_bytes: usize) -> usize {
+    2 * expected_bytes + MAX_MESSAGE_SIZE
 }
 
 struct Pull {
@@ -248,13 +246,12 @@ impl Requester {
 
     /// The responses of `peer` have reached their byte limit before `slots`, so the messages are larger than expected.
     pub fn handle_deferral(&mut self, now: Duration, peer: MemberId, slots: &[Slot]) {
+        let byte_limit = compute_byte_limit(self.sources.get_requested_bytes(peer));
         let requests = Vec::from_iter(slots.iter().filter_map(|&slot| self.finish_request(now, peer, slot, false)));
         let Some(first) = requests.first() else { return };
         self.sources.record_failure(now, peer, first);
-        for request in &requests {
-            self.window.record_size(request.slot.sender, MAX_MESSAGE_SIZE);
-        }
-        self.sources.raise_expected_sizes(peer, |slot| self.window.estimate_size(slot.sender, Extent::Message));
+        let size = self.sources.raise_expected_sizes(peer, byte_limit);
+        requests.iter().for_each(|request| self.window.record_size(request.slot.sender, size));
     }
 
     fn finish_request(&mut self, now: Duration, peer: MemberId, slot: Slot, is_refused: bool) -> Option<Request> {
@@ -279,17 +276,18 @@ impl Requester {
 
     /// Handles the requests that have become overdue or abandoned, and returns the size of the window.
     fn update_window(&mut self, now: Duration, limits: &PullLimits, queues: &dyn SendQueues) -> usize {
-        let cycle_time = get_cycle_time(limits.round_trip_time);
+        let period = get_hedge_delay(limits.round_trip_time);
         if self.window.record_response_bytes(now, queues.get_response_byte_count()) {
             self.sources.received_at = now;
         }
-        self.window.expire_arrivals(now, cycle_time);
+        self.window.expire_arrivals(now, period);
         self.window.is_reduced &= self.sources.request_count > 0;
-        // The repair of a lost datagram takes one cycle, and a full window two more.
+        // The repair of a lost datagram takes a round trip, and a full window one period more.
         let load = (self.sources.requested_bytes as f64 / self.window.get_size(limits.uplink_rate) as f64).min(1.0);
-        for (peer, slot, stage) in self
-            .sources
-            .poll_stages(now, cycle_time.mul_f64(1.0 + 2.0 * load), |peer| queues.has_partial_response(peer))
+        for (peer, slot, stage) in
+            self.sources.poll_stages(now, limits.round_trip_time + period.mul_f64(load), |peer| {
+                queues.has_partial_response(peer)
+            })
         {
             if stage == Stage::Abandoned {
                 self.retries.push_front((now, slot));

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use crate::message::MAX_MESSAGE_SIZE;
 use crate::types::{MemberId, Slot};
 
 /// In requests. A responder may drop more.
@@ -23,11 +24,6 @@ const DELAY_MARGIN: Duration = Duration::from_millis(100);
 const OVERTAKING_FACTORS: [u32; 2] = [2, 8];
 /// A response is accepted for this long even if no honest member is known to have voted in its slot.
 pub const RESPONSE_LIFETIME: Duration = Duration::from_secs(6);
-
-/// Returns the time from a request to the one that its response permits, without queues.
-pub fn get_cycle_time(round_trip_time: Duration) -> Duration {
-    round_trip_time + DELAY_MARGIN
-}
 
 /// Returns the time after which a peer without a queue has started to respond.
 pub fn get_hedge_delay(round_trip_time: Duration) -> Duration {
@@ -79,6 +75,7 @@ pub struct Sources {
     /// The times of the newest request, and of the oldest if all were overdue at the last poll.
     last_sent_at: Duration,
     overdue_since: Option<Duration>,
+    polled_at: Duration,
 }
 
 impl Sources {
@@ -126,15 +123,21 @@ impl Sources {
         self.sources.entry(peer).or_default().record_time(now - request.sent_at + request.hedge_delay);
     }
 
-    /// Raises the expected size of the requests to `peer`, whose responses have reached a byte limit.
-    pub fn raise_expected_sizes(&mut self, peer: MemberId, estimate_size: impl Fn(Slot) -> usize) {
+    pub fn get_requested_bytes(&self, peer: MemberId) -> usize {
+        self.sources.get(&peer).map_or(0, |source| source.requested_bytes)
+    }
+
+    /// Divides `byte_count` among the requests to `peer`, and returns the size of one.
+    pub fn raise_expected_sizes(&mut self, peer: MemberId, byte_count: usize) -> usize {
         let source = self.sources.entry(peer).or_default();
+        let size = (byte_count / source.requests.len().max(1)).min(MAX_MESSAGE_SIZE);
         for request in &mut source.requests {
-            let increase = estimate_size(request.slot).saturating_sub(request.expected_size);
+            let increase = size.saturating_sub(request.expected_size);
             request.expected_size += increase;
             source.requested_bytes += increase;
             self.requested_bytes += increase;
         }
+        size
     }
 
     /// Returns the requests that have reached a stage. A peer that is responding has `queue_time` more.
@@ -144,11 +147,14 @@ impl Sources {
         queue_time: Duration,
         has_partial_response: impl Fn(MemberId) -> bool,
     ) -> Vec<(MemberId, Slot, Stage)> {
+        // A node that lacks CPU sends and reads late, which says nothing about its peers.
+        let own_delay = (now - std::mem::replace(&mut self.polled_at, now)).saturating_sub(DELAY_MARGIN);
         let (min_response_time, mut stages) = (self.min_response_time.take(), Vec::new());
         let (mut are_all_overdue, mut oldest_time) = (self.request_count > 0, now);
         for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| !source.requests.is_empty()) {
             let (has_partial_response, mut overdue_age) = (has_partial_response(peer), None);
             for request in &mut source.requests {
+                request.hedge_delay += own_delay;
                 let (age, delay) = (now - request.sent_at, request.hedge_delay);
                 let is_responding = has_partial_response || now < source.responded_at + delay;
                 let delay = if is_responding { delay + queue_time } else { delay };
@@ -191,7 +197,7 @@ impl Sources {
 
     /// A peer that has never served is assumed to take longer than its round trip suggests.
     pub fn estimate_response_time(&self, peer: MemberId, round_trip_time: Duration) -> Duration {
-        self.sources.get(&peer).and_then(|source| source.response_time).unwrap_or(get_cycle_time(round_trip_time))
+        self.sources.get(&peer).and_then(|source| source.response_time).unwrap_or(round_trip_time + DELAY_MARGIN)
     }
 
     /// Returns the holder that is expected to respond first. One that has never been asked goes first.
@@ -236,7 +242,7 @@ mod tests {
     }
 
     fn poll_stages(sources: &mut Sources, delay_count: u32, received_delay_count: u32) -> Vec<Stage> {
-        sources.received_at = DELAY * received_delay_count;
+        (sources.received_at, sources.polled_at) = (DELAY * received_delay_count, DELAY * delay_count);
         let stages = sources.poll_stages(DELAY * delay_count, DELAY, |_| true);
         stages.into_iter().map(|(.., stage)| stage).collect()
     }

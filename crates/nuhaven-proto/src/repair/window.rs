@@ -1,9 +1,9 @@
 //! The bytes that pulls may have in flight, and the expected size of a missing message.
 //!
 //! The transport controls congestion, so requests beyond the link's capacity only wait at the responders. The window is
-//! what pulls have fetched within two request cycles, plus a margin. It therefore doubles in each cycle until the link is
-//! full, and then keeps one cycle of responses queued, whatever the link's speed and delay. Each peer's share follows the
-//! same rule, so that all peers' queues take the same time.
+//! what pulls have fetched within one *period*, the median hedge delay, plus a margin. That is over a round trip, so the window
+//! grows until the link is full, whatever its speed and delay. A longer queue would only hide withheld responses. Each peer's
+//! share follows the same rule, so that all peers' queues take the same time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -58,7 +58,7 @@ impl PullWindow {
         self.header_size.record_size(header.bytes().len());
     }
 
-    /// The count includes partial responses, since one message can take many cycles. Returns whether it has changed.
+    /// The count includes partial responses, since one message can take many periods. Returns whether it has changed.
     pub fn record_response_bytes(&mut self, now: Duration, byte_count: u64) -> bool {
         let previous_count = std::mem::replace(&mut self.response_byte_count, byte_count);
         self.response_byte_counts.extend((previous_count != byte_count).then_some((now, previous_count)));
@@ -81,14 +81,11 @@ impl PullWindow {
         self.served_bytes[peer] + (INITIAL_WINDOW / peer_count.div_ceil(2).max(1)).max(MAX_MESSAGE_SIZE)
     }
 
-    /// `cycle_time` is the time from a request to the one that its response permits, without queues.
-    pub fn expire_arrivals(&mut self, now: Duration, cycle_time: Duration) {
-        while let Some((_, size, source)) =
-            self.arrivals.pop_front_if(|(arrived_at, ..)| now >= *arrived_at + 2 * cycle_time)
-        {
+    pub fn expire_arrivals(&mut self, now: Duration, period: Duration) {
+        while let Some((_, size, source)) = self.arrivals.pop_front_if(|(arrived_at, ..)| now >= *arrived_at + period) {
             *source.map_or(&mut self.pushed_bytes, |peer| &mut self.served_bytes[peer]) -= size;
         }
-        while self.response_byte_counts.pop_front_if(|(ended_at, _)| now >= *ended_at + 2 * cycle_time).is_some() {}
+        while self.response_byte_counts.pop_front_if(|(ended_at, _)| now >= *ended_at + period).is_some() {}
     }
 
     /// Pushes prove the link's speed too, so slow peers cannot reduce the window of a busy node.

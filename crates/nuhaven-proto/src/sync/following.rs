@@ -19,6 +19,10 @@ const BACKOFF_RESET_TIME: Duration = Duration::from_secs(10);
 const MIN_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(64);
 const BACKOFF_FACTOR: u32 = 8;
+/// A batch that starts this long after the previous one, with [`MIN_BACKLOG`] new messages, has waited for the CPU.
+const LATE_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// Voting takes about twice the CPU of following, so a follower does not try it for this long after such a batch.
+const LATE_BATCH_MEMORY: Duration = Duration::from_secs(3);
 const MAX_SAMPLE_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,6 +95,9 @@ impl Following {
         // The socket is emptied for each batch, so its latest frames do not show how long the others have waited.
         let is_busy = pushed_count >= std::mem::replace(&mut self.pushed_count, pushed_count) + MIN_BACKLOG;
         let delay = if is_busy { frame_delay.max(now - self.updated_at) } else { frame_delay };
+        if is_busy && now >= self.updated_at + LATE_BATCH_INTERVAL && self.is_following && self.start_count > 0 {
+            self.deadline = self.deadline.max(now + LATE_BATCH_MEMORY);
+        }
         // The time of a pause does not count.
         let since = self.transit_delay.1 + (now - self.updated_at).saturating_sub(TRANSIT_DELAY_TIME / 2);
         self.transit_delay = (delay, if delay < CAUGHT_UP_LAG { now } else { since });
@@ -197,6 +204,22 @@ mod tests {
         let mut observer = Observer::new();
         assert!(observer.run(1200, 20, 10) && !observer.run(1000, 20, 60));
         assert!(observer.run(1200, 20, 10) && observer.run(3000, 20, 60) && !observer.run(1200, 20, 60));
+    }
+
+    #[test]
+    fn follower_with_late_batches_does_not_try_to_vote() {
+        let mut observer = Observer::new();
+        assert!(observer.run(1200, 20, 10));
+        for _ in 0..100 {
+            let Observer { following, now, progress } = &mut observer;
+            *now += Duration::from_millis(100);
+            let count = progress.pushed_count + 100;
+            *progress = Progress { pushed_count: count, reported_count: count, delivered_count: count };
+            following.set_transit_delay(*now, Duration::ZERO, count);
+            following.update(*now, *progress, Duration::from_millis(900), true);
+            assert!(following.is_following());
+        }
+        assert!(!observer.run(3100, 20, 20));
     }
 
     #[test]
