@@ -158,7 +158,7 @@ impl Engine {
         self.following.set_transit_delay(
             now,
             self.transit_delays.compute_delay(now, honest_count.into()),
-            self.counters.pushed_messages,
+            self.counters.pushed_messages + self.counters.pulled_messages,
         );
         let progress = Progress { pushed_count: self.counters.pushed_messages, reported_count, delivered_count };
         // Most of the committee answers unless most of the network is down, and then this node's votes are needed.

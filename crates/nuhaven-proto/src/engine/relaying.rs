@@ -159,7 +159,7 @@ impl Engine {
         let sample = self.broadcast.samples().current().members();
         self.relay.adapt_to_network(repair_delay, sample, |member| self.liveness.is_responsive(now, member));
         // While pulls are the bottleneck, shards would take their link and CPU, and a pulled message costs less of both.
-        let has_backlog = self.requester.has_queued_committed() || self.broadcast.is_full_of_later_messages();
+        let has_backlog = self.requester.has_backlog(now) || self.broadcast.is_full_of_later_messages();
         // The quorum may need a node that votes, and nobody pulls a message without votes.
         if self.following.is_following() && has_backlog {
             self.relay.poll_pause(now).into_iter().for_each(|source| self.send_packet(source, &Packet::PauseShards));

@@ -126,15 +126,15 @@ pub struct Requester {
 
 impl Requester {
     pub fn add_missing(&mut self, now: Duration, slot: Slot, certainty: Certainty) {
-        let (queue, is_committed) = (&mut self.queues[certainty as usize], certainty == Certainty::Committed);
+        let is_committed = certainty == Certainty::Committed;
         if is_committed && !self.queued_committed.insert(slot) {
             return;
         }
-        let has_backlog = is_committed && queue.front().is_some_and(|&(due_at, _)| due_at < now);
+        let has_backlog = is_committed && self.has_backlog(now);
         if has_backlog && self.queued_committed.range(Slot::range_of(slot.sender)).nth(MAX_CURRENT_SLOTS).is_none() {
             self.current_queue.push_back(slot);
         } else {
-            queue.push_back((now + PUSH_DELAYS[certainty as usize], slot));
+            self.queues[certainty as usize].push_back((now + PUSH_DELAYS[certainty as usize], slot));
         }
     }
 
@@ -170,6 +170,11 @@ impl Requester {
     /// Returns the time at which bytes of a response last arrived, from any peer.
     pub fn get_received_time(&self) -> Duration {
         self.sources.received_at
+    }
+
+    /// Returns whether a committed slot of an earlier batch still waits for room in the window.
+    pub fn has_backlog(&self, now: Duration) -> bool {
+        self.queues[Certainty::Committed as usize].front().is_some_and(|&(due_at, _)| due_at < now)
     }
 
     pub fn has_queued_committed(&self) -> bool {
@@ -276,7 +281,7 @@ impl Requester {
 
     /// Handles the requests that have become overdue or abandoned, and returns the size of the window.
     fn update_window(&mut self, now: Duration, limits: &PullLimits, queues: &dyn SendQueues) -> usize {
-        let period = get_hedge_delay(limits.round_trip_time);
+        let period = get_hedge_delay(limits.round_trip_time) + self.sources.record_poll(now);
         if self.window.record_response_bytes(now, queues.get_response_byte_count()) {
             self.sources.received_at = now;
         }

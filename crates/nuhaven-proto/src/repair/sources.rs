@@ -140,6 +140,17 @@ impl Sources {
         size
     }
 
+    /// Returns the time since the last poll. A node that lacks CPU sends and reads late, which says nothing about its peers.
+    pub fn record_poll(&mut self, now: Duration) -> Duration {
+        let interval = now - std::mem::replace(&mut self.polled_at, now);
+        let own_delay = interval.saturating_sub(DELAY_MARGIN);
+        if !own_delay.is_zero() && self.request_count > 0 {
+            let requests = self.sources.values_mut().flat_map(|source| &mut source.requests);
+            requests.for_each(|request| request.hedge_delay += own_delay);
+        }
+        interval
+    }
+
     /// Returns the requests that have reached a stage. A peer that is responding has `queue_time` more.
     pub fn poll_stages(
         &mut self,
@@ -147,14 +158,11 @@ impl Sources {
         queue_time: Duration,
         has_partial_response: impl Fn(MemberId) -> bool,
     ) -> Vec<(MemberId, Slot, Stage)> {
-        // A node that lacks CPU sends and reads late, which says nothing about its peers.
-        let own_delay = (now - std::mem::replace(&mut self.polled_at, now)).saturating_sub(DELAY_MARGIN);
         let (min_response_time, mut stages) = (self.min_response_time.take(), Vec::new());
         let (mut are_all_overdue, mut oldest_time) = (self.request_count > 0, now);
         for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| !source.requests.is_empty()) {
             let (has_partial_response, mut overdue_age) = (has_partial_response(peer), None);
             for request in &mut source.requests {
-                request.hedge_delay += own_delay;
                 let (age, delay) = (now - request.sent_at, request.hedge_delay);
                 let is_responding = has_partial_response || now < source.responded_at + delay;
                 let delay = if is_responding { delay + queue_time } else { delay };
@@ -242,7 +250,7 @@ mod tests {
     }
 
     fn poll_stages(sources: &mut Sources, delay_count: u32, received_delay_count: u32) -> Vec<Stage> {
-        (sources.received_at, sources.polled_at) = (DELAY * received_delay_count, DELAY * delay_count);
+        sources.received_at = DELAY * received_delay_count;
         let stages = sources.poll_stages(DELAY * delay_count, DELAY, |_| true);
         stages.into_iter().map(|(.., stage)| stage).collect()
     }

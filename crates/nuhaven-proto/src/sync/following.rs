@@ -38,7 +38,7 @@ pub struct Following {
     /// Values of [`Progress::reported_count`] above the delivered count, and when each may have been reached.
     samples: VecDeque<(Duration, u64)>,
     updated_at: Duration,
-    pushed_count: u64,
+    received_count: u64,
     decision_times: Median,
     decided_at: Duration,
     /// The transit delay, and when it was last below [`CAUGHT_UP_LAG`].
@@ -59,7 +59,7 @@ impl Following {
             is_following: true,
             samples: VecDeque::new(),
             updated_at: now,
-            pushed_count: 0,
+            received_count: 0,
             decision_times: Median::default(),
             decided_at: now,
             transit_delay: (Duration::ZERO, now),
@@ -90,10 +90,10 @@ impl Following {
         self.decided_at = self.updated_at;
     }
 
-    /// Call it before [`Self::update`], with the same [`Progress::pushed_count`].
-    pub fn set_transit_delay(&mut self, now: Duration, frame_delay: Duration, pushed_count: u64) {
+    /// Call it before [`Self::update`]. `received_count` is the total of pushed and pulled messages.
+    pub fn set_transit_delay(&mut self, now: Duration, frame_delay: Duration, received_count: u64) {
         // The socket is emptied for each batch, so its latest frames do not show how long the others have waited.
-        let is_busy = pushed_count >= std::mem::replace(&mut self.pushed_count, pushed_count) + MIN_BACKLOG;
+        let is_busy = received_count >= std::mem::replace(&mut self.received_count, received_count) + MIN_BACKLOG;
         let delay = if is_busy { frame_delay.max(now - self.updated_at) } else { frame_delay };
         if is_busy && now >= self.updated_at + LATE_BATCH_INTERVAL && self.is_following && self.start_count > 0 {
             self.deadline = self.deadline.max(now + LATE_BATCH_MEMORY);
