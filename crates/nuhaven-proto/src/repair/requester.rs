@@ -25,6 +25,7 @@ const MAX_REQUESTS: usize = 4096;
 const MIN_NEAR_PEER_COUNT: usize = 24;
 /// A sender with fewer queued slots is current, so its pulls pass the backlog of others.
 const MAX_CURRENT_SLOTS: usize = 8;
+const MAX_LIVE_PULLS: usize = 64;
 const MAX_PARALLEL_REQUESTS: usize = 4;
 const REFUSAL_DELAY: Duration = Duration::from_millis(40);
 /// After this many refused attempts a message is searched for among all members, and a hole is given up.
@@ -290,7 +291,7 @@ impl Requester {
         // The repair of a lost datagram takes a round trip, and a full window one period more.
         let load = (self.sources.requested_bytes as f64 / self.window.get_size(limits.uplink_rate) as f64).min(1.0);
         for (peer, slot, stage) in
-            self.sources.poll_stages(now, limits.round_trip_time + period.mul_f64(load), |peer| {
+            self.sources.poll_stages(now, 2 * period, limits.round_trip_time + period.mul_f64(load), |peer| {
                 queues.has_partial_response(peer)
             })
         {
@@ -333,6 +334,11 @@ impl Requester {
             .or_else(|| (self.open_holes.len() < MAX_OPEN_HOLES).then(|| pop_slot(Certainty::Hole))?)
     }
 
+    /// Returns whether so many slots are missing that bytes matter more than the delay of each.
+    fn is_bulk(&self) -> bool {
+        !self.queued_committed.is_empty() || self.pulls.len() > MAX_LIVE_PULLS
+    }
+
     /// Returns the number of peers to ask for `slot` now. The window has room for `fitting_count` copies.
     fn start_attempt(
         &mut self,
@@ -341,6 +347,7 @@ impl Requester {
         certainty: Option<Certainty>,
         fitting_count: usize,
     ) -> usize {
+        let is_bulk = self.is_bulk();
         if certainty == Some(Certainty::Hole) && !self.failed_holes[slot.sender].try_take(now, FAILED_HOLE_RATE, 1.0) {
             return 0;
         }
@@ -366,7 +373,7 @@ impl Requester {
         pull.attempt_count += 1;
         // A late response may be merely queued, so further copies take only room that no other message needs.
         let max_count = match pull.refusal_count {
-            0 if !self.queued_committed.is_empty() => 1,
+            0 if is_bulk => 1,
             0 => fitting_count.max(1),
             _ => usize::MAX,
         };
@@ -419,7 +426,7 @@ impl Requester {
             }
             let chosen = match holders {
                 Some(holders) => Vec::from_iter(self.sources.choose_holder(holders.into_iter(), median_delay)),
-                None => self.choose_peers(peers, slot, peer_count),
+                None => self.choose_peers(now, peers, slot, peer_count),
             };
             let pull = self.pulls.get_mut(&slot).expect("an attempt has started");
             if chosen.is_empty() {
@@ -432,9 +439,7 @@ impl Requester {
             // Holes are outside the window.
             let expected_size = if certainty == Certainty::Hole { 0 } else { size };
             for peer in chosen {
-                // A peer can inflate its own round trip.
-                let hedge_delay = peers.round_trip_times.get(&peer).map(|&time| get_hedge_delay(time));
-                let hedge_delay = hedge_delay.map_or(median_delay, |delay| delay.min(2 * median_delay));
+                let hedge_delay = peers.round_trip_times.get(&peer).map_or(median_delay, |&time| get_hedge_delay(time));
                 self.sources
                     .add_request(peer, Request { slot, sent_at: now, hedge_delay, expected_size, is_overdue: false });
                 let batch = batches.entry((peer, extent)).or_default();
@@ -467,13 +472,15 @@ impl Requester {
     }
 
     /// Attackers can take all the top ranks by serving their own messages, so a retry asks at least one peer by distance.
-    fn choose_peers(&self, peers: &mut SortedPeers, slot: Slot, peer_count: usize) -> Vec<MemberId> {
+    fn choose_peers(&self, now: Duration, peers: &mut SortedPeers, slot: Slot, peer_count: usize) -> Vec<MemberId> {
         let (SortedPeers { ranked, full_count, near, .. }, pull) = (peers, &self.pulls[&slot]);
         let is_full = |&peer: &MemberId| self.sources.is_full(peer, self.window.get_peer_size(peer, ranked.len()));
         *full_count += ranked[*full_count..].iter().take_while(|peer| is_full(peer)).count();
         let attempt_count = usize::from(pull.attempt_count);
-        let offset = usize::from(mix(slot.seq.0 ^ u64::from(slot.sender.0) << 48) as u16)
-            + attempt_count * (attempt_count - 1) / 2;
+        // Each peer can exceed the expected bytes by its byte limit, so a bulk of late slots is not scattered.
+        let is_shared = attempt_count > 1 && pull.refusal_count == 0 && self.is_bulk();
+        let key = if is_shared { now.as_micros() as u64 } else { slot.seq.0 ^ u64::from(slot.sender.0) << 48 };
+        let offset = usize::from(mix(key) as u16) + attempt_count * (attempt_count - 1) / 2;
         let holder = ranked.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder);
         let mut candidates = ranked.iter().cycle().skip(*full_count + attempt_count - 1).take(ranked.len());
         let any_faster = ranked.get(offset % ranked.len().div_ceil(2).max(1));
@@ -482,6 +489,8 @@ impl Requester {
             .or(any_faster)
             .filter(|_| attempt_count == 1 || peer_count > 1);
         let others = (0..near.len()).map(|index| &near[(offset + index) % near.len()]);
+        let has_room = is_shared && !near.iter().all(is_full);
+        let others = others.filter(|peer| !has_room || !is_full(peer));
         let chosen = preferred.into_iter().chain(others.filter(|&peer| Some(peer) != preferred)).copied();
         chosen.filter(|&peer| !self.is_asked(peer, slot)).take(peer_count).collect()
     }

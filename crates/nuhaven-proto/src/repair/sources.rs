@@ -152,9 +152,11 @@ impl Sources {
     }
 
     /// Returns the requests that have reached a stage. A peer that is responding has `queue_time` more.
+    /// `max_delay` limits a round trip that the peer has inflated, or that has fallen since the request.
     pub fn poll_stages(
         &mut self,
         now: Duration,
+        max_delay: Duration,
         queue_time: Duration,
         has_partial_response: impl Fn(MemberId) -> bool,
     ) -> Vec<(MemberId, Slot, Stage)> {
@@ -163,7 +165,7 @@ impl Sources {
         for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| !source.requests.is_empty()) {
             let (has_partial_response, mut overdue_age) = (has_partial_response(peer), None);
             for request in &mut source.requests {
-                let (age, delay) = (now - request.sent_at, request.hedge_delay);
+                let (age, delay) = (now - request.sent_at, request.hedge_delay.min(max_delay));
                 let is_responding = has_partial_response || now < source.responded_at + delay;
                 let delay = if is_responding { delay + queue_time } else { delay };
                 if !request.is_overdue && age >= delay {
@@ -251,7 +253,7 @@ mod tests {
 
     fn poll_stages(sources: &mut Sources, delay_count: u32, received_delay_count: u32) -> Vec<Stage> {
         sources.received_at = DELAY * received_delay_count;
-        let stages = sources.poll_stages(DELAY * delay_count, DELAY, |_| true);
+        let stages = sources.poll_stages(DELAY * delay_count, DELAY, DELAY, |_| true);
         stages.into_iter().map(|(.., stage)| stage).collect()
     }
 

@@ -88,12 +88,12 @@ impl PullWindow {
         while self.response_byte_counts.pop_front_if(|(ended_at, _)| now >= *ended_at + period).is_some() {}
     }
 
-    /// Pushes prove the link's speed too, so slow peers cannot reduce the window of a busy node.
+    /// A reduced margin is what has arrived, so slow peers and slow sessions cannot reduce the window of a fast link.
     pub fn get_size(&self, uplink_rate: f64) -> usize {
         let initial_size = INITIAL_WINDOW.min((uplink_rate * MAX_INITIAL_TIME.as_secs_f64()) as usize);
-        let margin = if self.is_reduced { self.pushed_bytes } else { usize::MAX };
-        let pulled_bytes =
-            self.response_byte_counts.front().map_or(0, |(_, count)| self.response_byte_count.saturating_sub(*count));
-        pulled_bytes as usize + margin.min(initial_size).max(MAX_MESSAGE_SIZE)
+        let first_count = self.response_byte_counts.front().map_or(self.response_byte_count, |&(_, count)| count);
+        let pulled_bytes = self.response_byte_count.saturating_sub(first_count) as usize;
+        let margin = if self.is_reduced { self.pushed_bytes + pulled_bytes } else { usize::MAX };
+        pulled_bytes + margin.min(initial_size).max(MAX_MESSAGE_SIZE)
     }
 }
