@@ -282,16 +282,17 @@ impl Requester {
 
     /// Handles the requests that have become overdue or abandoned, and returns the size of the window.
     fn update_window(&mut self, now: Duration, limits: &PullLimits, queues: &dyn SendQueues) -> usize {
-        let period = get_hedge_delay(limits.round_trip_time) + self.sources.record_poll(now);
+        let delay = get_hedge_delay(limits.round_trip_time) + self.sources.record_poll(now);
         if self.window.record_response_bytes(now, queues.get_response_byte_count()) {
             self.sources.received_at = now;
         }
-        self.window.expire_arrivals(now, period);
+        // On a long path, the sessions pace their responses over a further round trip.
+        self.window.expire_arrivals(now, delay.max(limits.round_trip_time * 9 / 4));
         self.window.is_reduced &= self.sources.request_count > 0;
-        // The repair of a lost datagram takes a round trip, and a full window one period more.
+        // The repair of a lost datagram takes a round trip, and a full window one delay more.
         let load = (self.sources.requested_bytes as f64 / self.window.get_size(limits.uplink_rate) as f64).min(1.0);
         for (peer, slot, stage) in
-            self.sources.poll_stages(now, 2 * period, limits.round_trip_time + period.mul_f64(load), |peer| {
+            self.sources.poll_stages(now, 2 * delay, limits.round_trip_time + delay.mul_f64(load), |peer| {
                 queues.has_partial_response(peer)
             })
         {

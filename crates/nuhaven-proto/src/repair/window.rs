@@ -1,7 +1,7 @@
 //! The bytes that pulls may have in flight, and the expected size of a missing message.
 //!
 //! The transport controls congestion, so requests beyond the link's capacity only wait at the responders. The window is
-//! what pulls have fetched within one *period*, the median hedge delay and one batch, plus a margin. That is over a round trip, so the window
+//! what pulls have fetched within one *period*, plus a margin. A period is about two round trips, so the window
 //! grows until the link is full, whatever its speed and delay. A longer queue would only hide withheld responses. Each peer's
 //! share follows the same rule, so that all peers' queues take the same time.
 
