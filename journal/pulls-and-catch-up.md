@@ -46,3 +46,51 @@ A factor of 4 left two of six seeds at 48 and 54 s. Never abandoning a partial r
 That is 77 to 86% of the link, but the test's 5 s leave no time for the confirmation of the last ids.
 
 **Not built.** Ranges instead of lists of slots: a target takes 12 bytes, and lists let one request cover many senders in the order of their age.
+
+### Failures of the first version
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| p99 of 2.8 s at 420 nodes under `drop-all` and `withhold-all` | A hedge asked one peer, the next by rank, which attackers can be too. Any overdue request reduced the window. | A retry asks a peer by distance, and two if they fit (2.1 s). Only a late *partial* response reduces the window (under 2 s). |
+| The maps after small updates took 40 to 50 s | Those retries went to 17 peers, each with its own byte limit | The retries of a backlog stay together: 34 to 37 s in six seeds |
+| 3.5 s for a lost request after a partition | The delay was fixed at the request, from a round trip of 1.8 s | The present median limits it |
+| The link idled for 0.7 s at the start of a catch-up | A deferral raised 90 small requests to 64 KiB each | They share their byte limit. No gain by itself: 4.14 to 4.05 s. |
+| A wiped node needed 5.3 s behind slow disks | Two peers held the whole reduced window | A peer's part shrinks with the margin |
+| A satellite node fell to half of its link | The reduced margin was one message, so slow sessions shrank the window | The reduced margin is what has arrived: 19.5, 19.8 and 18.2 s to 18.4, 15.7 and 16.5 s |
+
+**The satellite case has little margin.** With a period of 2.25 round trips, seeds 1, 2 and 4 take 16.6, 14.9 and 17.3 s, against limits of 17.3, 15.7 and 16.6 s. Periods of 1.5 to 2.5 round trips, a smaller share per
+slow peer and retries by rank all stay within the scatter of about 0.7 s. The first round trips include the handshake, so the first window is twice too large. The sessions then run at 1.8 MB/s together instead of 2.3, probably
+because of those losses. A round trip that excludes the handshake is the next thing to try.
+
+## Catch-up at peak, with shards
+
+`simulate --nodes 48 --full-quorums --rate 2000 --duration 10 --network wan --byzantine 0.2 --behavior mixed --faults crash --fault-at 1`, one run each. Each row includes the earlier ones.
+
+| Change | Longest recovery, s | p99 of the others, ms |
+|---|---|---|
+| None | 5.57 | 704 |
+| Shards pause while pulls wait for the window | 4.14 | 770 |
+| A window and timeouts of 0.6 times two cycles of a round trip and 100 ms | 3.33 | 732 |
+| The committed period and retries | 3.62 | 734 |
+
+Shards took over half of the link for messages that could not be delivered before the backlog. The longer queue at the responders hid withheld responses for over a second per attempt.
+
+## A node without enough CPU
+
+48 nodes under `drop`, with a vote interval of 125 ms and 12 s of load. An uncommitted change charged each frame what its share of a sample of 512 costs, which gave a voter about 120 µs per delivery.
+Two nodes had 0.15 cores, about 60% of that, drawn anew each second from 0.5 to 1.5 times as much. One run each:
+
+| Change | p99, s |
+|---|---|
+| None | 4.6 |
+| No return to voting for 3 s after a late batch, and no timeout for the node's own lateness | 2.9 |
+| And a pause of shards | 2.6 |
+| The same with the smaller window, with and without the first rule | 4.4, 3.4 |
+| The same, following from a lag of 200 ms, and a return only after a whole backoff without lag; not kept | 2.3 |
+
+**The target of 2 s is missed**, and single runs scatter by as much as the changes gain. The traces show where the time goes. A steady follower lags by 0.1 to 0.5 s. Each change of mode adds 0.6 to 1.7 s,
+because the node processes merged frames instead of messages, and decides nothing between the two kinds of streams. Keeping the committee's reports during a return would remove that.
+
+The traces also showed three faults in these variants, which the committed version corrects and which were not measured again with that cost: the pause sustained itself, late batches counted only pushed messages,
+and the window's period could be shorter than one batch.
+Without that cost, a voter takes 67 µs. Two nodes with 0.105 cores, 79% of its need, then gave a p99 of 2.08 s.

@@ -76,9 +76,11 @@ impl PullWindow {
         mean.map_or(MAX_MESSAGE_SIZE, |mean| mean.size as usize)
     }
 
-    /// The initial window fits the faster half of the peers, so the slower half is asked only if that fails.
+    /// The initial window fits the faster half of the peers, so the slower half is asked only if that fails. A reduced
+    /// margin reduces each peer's part, or a few peers with slow disks would hold the whole window.
     pub fn get_peer_size(&self, peer: MemberId, peer_count: usize) -> usize {
-        self.served_bytes[peer] + (INITIAL_WINDOW / peer_count.div_ceil(2).max(1)).max(MAX_MESSAGE_SIZE)
+        let initial_size = (INITIAL_WINDOW / peer_count.div_ceil(2).max(1)).max(MAX_MESSAGE_SIZE);
+        self.served_bytes[peer] + initial_size * self.get_margin() / INITIAL_WINDOW
     }
 
     pub fn expire_arrivals(&mut self, now: Duration, period: Duration) {
@@ -88,12 +90,20 @@ impl PullWindow {
         while self.response_byte_counts.pop_front_if(|(ended_at, _)| now >= *ended_at + period).is_some() {}
     }
 
+    fn get_pulled_bytes(&self) -> usize {
+        self.response_byte_counts
+            .front()
+            .map_or(0, |(_, count)| self.response_byte_count.saturating_sub(*count) as usize)
+    }
+
     /// A reduced margin is what has arrived, so slow peers and slow sessions cannot reduce the window of a fast link.
+    fn get_margin(&self) -> usize {
+        let margin = if self.is_reduced { self.pushed_bytes + self.get_pulled_bytes() } else { INITIAL_WINDOW };
+        margin.clamp(MAX_MESSAGE_SIZE, INITIAL_WINDOW)
+    }
+
     pub fn get_size(&self, uplink_rate: f64) -> usize {
-        let initial_size = INITIAL_WINDOW.min((uplink_rate * MAX_INITIAL_TIME.as_secs_f64()) as usize);
-        let first_count = self.response_byte_counts.front().map_or(self.response_byte_count, |&(_, count)| count);
-        let pulled_bytes = self.response_byte_count.saturating_sub(first_count) as usize;
-        let margin = if self.is_reduced { self.pushed_bytes + pulled_bytes } else { usize::MAX };
-        pulled_bytes + margin.min(initial_size).max(MAX_MESSAGE_SIZE)
+        let max_margin = (uplink_rate * MAX_INITIAL_TIME.as_secs_f64()) as usize;
+        self.get_pulled_bytes() + self.get_margin().min(max_margin).max(MAX_MESSAGE_SIZE)
     }
 }
