@@ -120,6 +120,7 @@ are the reasons for the present design.
 
 | Entry | Subject |
 |---|---|
+| [performance-trees](performance-trees.md) | The figures of the relay trees, up to 0.7.0 |
 | [performance-0.1.0](performance-0.1.0.md) | The figures of the first release |
 | [baseline](baseline.md) | The first working system |
 | [benchmarks](benchmarks.md) | Benchmarks on one machine |

@@ -27,16 +27,36 @@ The trees are in 57ffc0a8. **Trees with fragments and hedged pulls were not buil
 ## The fair queue
 
 The benchmark's honest senders use 105% of their reserved rates, and attackers hold the other fifth. Any order by usage per rate therefore ranks a flood at its reservation *above* the honest hub.
-Three rules followed, each from a failure:
+Three changes followed, each from a failure:
 
 1. **Credit may exceed the budget by 10%.** An earlier prototype stopped at the budget, and had a p99 of 3.3 to 4.1 s under floods at 160 simulated nodes.
 2. **A node follows the majority of its partners.** Under overload the queues of different nodes drifted apart, and units stayed half complete. Ten nodes on 10 Mbit/s with four times their capacity requested 0.8 shards per delivery,
    and carried 101 updates/s instead of 113. A third of the partners would not do as the threshold: hostile ones would start a cascade past the budget. This change came together with the limit on a sender's own queue and with
    slower retries, and they were not measured apart. The overload tests pass since.
-3. **The rank includes the share of the time in which a sender has waited.** A flood through the engine keeps its queue short, so it stayed in its credit and ahead of honest senders with a recent 64 KiB update.
-   By calculation, 600 such senders hold the rank at about 0.1, and that update has 0.23. The share changes only when an item is served, or an honest sender would fall behind by waiting.
+3. **The burst is 0.5 s of the budget instead of 0.2.** Under `flood-hub`, traces showed honest senders waiting for the bucket of all senders within their credit, which random arrivals had filled.
+   It was not measured by itself.
 
-An adversary that rotates its senders so that none waits for long is not told apart from honest ones. No attack of the harness does that.
+**Tried and reverted: a rank that includes the share of the time in which a sender has waited** (7cf8d5bd). A flood through the engine keeps its queue short, so it stays in its credit, and ahead of an honest sender with a recent 64 KiB update.
+The share should have told them apart. At 64 nodes under `flood-hub`, the p99 was 2,662 ms with it and 1,977 without, although the fixes of the review came between these runs.
+
+A model of the queue alone, which is not in the tree, did not reproduce the delay at 64 nodes. For 3,000 members with all attackers flooding, it gives a p99 of 26 s on 200 Mbit/s, 8 s with the reverted rank, and 0.14 s on 300 Mbit/s.
+Under `mixed` it gives no wait. So **floods that take the attackers' whole fifth are probably not solved at full size**.
+
+## Results
+
+`simulate --full-quorums --network wan --rate 2000 --byzantine 0.2 --seed 101`, one run each, on several commits before 4dba7b0f. These are shorter than the benchmark's 24 s, and a flood's damage grows with time.
+Several longer runs with floods did not finish within their time on the shared machine.
+
+| Nodes, seconds | Attack | p99, ms |
+|---|---|---|
+| 512, 4 | The brief's mix, after 14 s of warm-up | 852; p50 760. Ingress and egress ratios 2.04 and 2.99 |
+| 512, 7 | `mixed` with a crash, after 3 s of warm-up, before the review and the new pulls | 2,716. A recovery of 6.4 s violated totality |
+| 128, 6 | `drop-offers`, `delay-shards`, `drop-late`, `flood-resend` | 792, 837, 854, 854 |
+| 128, 6 | `lie-shards`, `withhold-shards`, `flood-shards`, `flood-imitate` | 858, 858, 861, 872 |
+| 128, 6 | `lie-unit`, `withhold-burst`, `withhold-parent` | 943, 957, 999 |
+| 128, 6 | `flood-excess`, `flood-quota`, `flood-hub` | 1,392, 1,402, 2,177 |
+
+[The time table](time-table.md#scale-model-with-three-nodes-per-host) has the runs on real hosts.
 
 ## Review
 
@@ -46,8 +66,9 @@ An independent, model-labelled reading of the first version found six defects. N
 - Offers of one slot within one batch each cost a signature check and no charge. The ported test had hidden that by queueing the first offer beforehand.
 - An unrequested repair shard took memory that was not counted. A liar could hide by pushing one message of its unit. A sender of false code words was never banned.
 
-Still open: a hostile root can repeat the offer of a stalled message every 2 s at its sender's expense, and a liar that alters only large units is banned late, because all its victims pull from one sender.
+The fixes had no second reading. Still open: a hostile root can repeat the offer of a stalled message every 2 s at its sender's expense, and a liar that alters only large units is banned late, because all its victims pull from one sender.
 Several older tests drop or inspect only whole messages, and so depend on the direct push of small networks.
+The tests of `drop-all`, `drop-late` and `delay-all` now assert decoded units instead of parent changes, and no test shows that a sender's retries reach every one of 599 members.
 
 ## Wrong guesses
 
@@ -59,4 +80,4 @@ Several older tests drop or inspect only whole messages, and so depend on the di
 ## Not built
 
 - Verifying an offer's signature with a probability that follows its size. It would save two thirds of those checks, by calculation, and needs a lazy check before any ban.
-- Pausing the partners beyond the 24th at a node whose downlink is the limit.
+- Pausing only the partners beyond the 24th at a node whose downlink is the limit. A node [pauses all](pulls-and-catch-up.md) while it has a backlog.

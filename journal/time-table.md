@@ -178,3 +178,49 @@ The order of work stays: fewer packets and bytes per node, then a send window th
 
 **Question.** Six nodes share about 90 MB/s and 1.7 cores of a host, which is less than the links and CPUs of the benchmark. Do real processes and networks keep the simulated result
 once each node has twice that? If they do, the hosts were the limit; if not, the simulator lacks something. One machine cannot run 512 nodes at peak, so this takes 172 four-core hosts for about 10 minutes.
+
+**Answer.** Partly. Nine tenths of the nodes come near the simulation, at 1.1 s against 0.76 s for the typical update. The rest is the tail: nodes on hosts that lose a third of their time to other tenants.
+They fall behind although they stop voting, which the simulator does not show, because each of its nodes has a steady core.
+
+One run per column, of 4dba7b0f with seed 301 and the default intervals, for 60 s. A calibration left out 17 of the 172 hosts; 19 of the others ran the attackers. The network and the crash are as above.
+
+| | Brief's mix | `mixed`, crash |
+|---|---|---|
+| Elapsed; limit, s | 62.7; 60.3 | Unfinished; 60.3 |
+| Updates at every node | All 119,875 | 112,186 of 114,410 |
+| p50, p99 at the last node, s; the limit is 0.32 | 2.2, 11.5 | 7.8, never |
+| p99 at the median node, s | 2.2 | 21.3 |
+| p99 in the first 12 s, and in the last 24 s | 8.6 to 14.4, 1.5 to 3.0 | 12.5 to 14.4, never |
+| CPU per delivery, µs; largest resident size, MB | 175; 260 | 207; 336 |
+| Packets received per node and second | 6,231 | 6,138 |
+| Ingress, egress ratio | 1.80, 2.44 | 1.97, 2.75 |
+| **Phases, s: 50% of the nodes, 90%, last** | | |
+| Ready | 8.6, 9.6, 10.1 | 8.3, 9.5, 10.9 |
+| Fence | 9.1, 13.5, 15.2 | 9.2, 13.3, 15.3 |
+| Drain | 2.63, 2.66, 2.74 | Never |
+| Recovery | | 3.8, 5.8, 8.0 |
+| **Typical update, s: 50%, 90%, last** | | |
+| Payload held | 0.30, 0.37, 1.05 | 0.39, 0.63, 4.95 |
+| Ready | 0.60, 0.64, 1.78 | 1.33, 2.05, 6.29 |
+| Commit | 0.84, 0.88, 1.81 | 1.93, 2.53, 6.34 |
+| Client | 1.09, 1.14, 2.24 | 2.59, 2.83, 7.49 |
+| Client, slowest 1% of the updates | 3.3, 3.4, 10.3 | Never |
+| **Time of the first 90% / last 10%, %** | | |
+| Engine thread computing | 31 / 35 | 34 / 37 |
+| Engine thread waiting for a CPU | 18 / 35 | 25 / 36 |
+| Engine thread waiting for input | 51 / 29 | 41 / 27 |
+| Disk | 29 / 55 | 31 / 44 |
+| Uplink sending | 79 / 48 | 83 / 39 |
+| Following | 0 / 35 | 1 / 51 |
+| Host: stolen | 9 / 31 | 9 / 28 |
+| Host: idle | 31 / 13 | 26 / 13 |
+| Last node: slower host, slower disk, % of the updates | 74, 22 | 98 on a slower host |
+
+With the brief's mix, the only violations were 20,726 deliveries beyond the 5 s of totality. `mixed` had 71,349 of those, and 4,426 of totality and liveness, for what was missing at the end. One node was last for 29% of the updates; it waited 0.9 s longer than the others for payloads.
+
+### What stands in the way
+
+1. **A node without enough CPU does not recover by following.** One node shows it: [`bench-node --cpu-limit 0.2`](node-cost.md) ends 13 s or more behind. A follower still decodes shards and checks two signatures per update.
+   Leaves could skip offers and labels, and check only the messages. The pause of shards during a backlog came after these runs.
+2. **The first 20 s.** The step from idle costs up to 14 s at the last node, and the backlog takes half a minute to clear. It was not traced.
+3. **Under `mixed`, the median node is late too**, with a vote round of 0.5 to 0.95 s instead of 0.25. The uplinks are busy for 83% of the time, so bytes are the probable cause. It was not traced.
