@@ -18,6 +18,7 @@ use crate::prefetch::load_value;
 use crate::types::{FederationId, MemberId, Slot};
 use crate::wire::{Descriptor, MAX_ROUND, MAX_STRIPE_COUNT, UnitKey};
 
+/// It is renewed while this node's shard is queued. A unit that expired then would be regenerated, and charged twice.
 const UNIT_LIFETIME: Duration = Duration::from_secs(2);
 /// A decoded unit is served for this long.
 const CONTENT_LIFETIME: Duration = Duration::from_millis(800);
@@ -95,6 +96,8 @@ struct Entry {
     description: Option<Description>,
     /// Since when that shard waits in the fair queue, as those of the partners probably do.
     queued_at: Option<Duration>,
+    /// A unit outlasts the turn of that shard by half a lifetime, for the shards of the partners.
+    kept_until: Duration,
     /// It has waited there, so the partners' turns may be far apart until a majority has had its turn.
     has_waited: bool,
     /// The stripes whose shard of round 0 has arrived.
@@ -150,7 +153,8 @@ impl Collection {
 
 impl Entry {
     fn new(state: State) -> Self {
-        Self { state, description: None, queued_at: None, has_waited: false, stripe_mask: 0, requests: Vec::new() }
+        let (description, queued_at, kept_until, has_waited, stripe_mask, requests) = Default::default();
+        Self { state, description, queued_at, kept_until, has_waited, stripe_mask, requests }
     }
 
     fn has_majority(&self, stripe_count: usize) -> bool {
@@ -257,6 +261,7 @@ impl Assembly {
 
     pub fn record_turn(&mut self, now: Duration, key: UnitKey) {
         if let Some(entry) = self.units.get_mut(&key) {
+            entry.kept_until = now + UNIT_LIFETIME / 2;
             entry.has_waited = entry.queued_at.take().is_some_and(|queued_at| queued_at < now);
             self.changed.extend(entry.has_work(key, self.contributions.live_count(), &self.layout).then_some(key));
         }
@@ -416,7 +421,6 @@ impl Assembly {
             self.repairs.pop_front();
             self.repair_unit(now, key);
         }
-        self.remove_expired(now);
         decoded_units
     }
 
@@ -440,15 +444,26 @@ impl Assembly {
         self.repairs.push_back((now + self.repair_delay, key));
     }
 
-    fn remove_expired(&mut self, now: Duration) {
+    /// `is_queued` tells whether this node's shard of the unit with a first slot is still in the fair queue.
+    pub fn remove_expired(&mut self, now: Duration, is_queued: impl Fn(Slot, UnitKey) -> bool) {
         while let Some((_, key)) = self.content_expiries.pop_front_if(|(expires_at, _)| *expires_at <= now) {
             if let Some(Entry { state: State::Decoded { content, .. }, .. }) = self.units.get_mut(&key) {
                 *content = None;
             }
         }
         while let Some((_, key)) = self.expiries.pop_front_if(|(expires_at, _)| *expires_at <= now) {
-            let entry = self.units.remove(&key).expect("each unit has one expiry");
-            self.release_collection(key, entry.state, entry.description);
+            let hash_map::Entry::Occupied(entry) = self.units.entry(key) else {
+                unreachable!("each unit has one expiry")
+            };
+            let Entry { description, queued_at, kept_until, .. } = *entry.get();
+            if now < kept_until
+                || queued_at.and(description).is_some_and(|found| is_queued(found.descriptor.first, key))
+            {
+                self.expiries.push_back((now + UNIT_LIFETIME, key));
+            } else {
+                let state = entry.remove().state;
+                self.release_collection(key, state, description);
+            }
         }
     }
 

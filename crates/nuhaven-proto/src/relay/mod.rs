@@ -359,6 +359,9 @@ impl Relay {
         verify_payload: impl FnMut(&Message) -> bool,
     ) -> (Vec<DecodedUnit>, Vec<Descriptor>) {
         let (units, mut corrupt) = (self.assembly.poll_units(now, verify_payload), Vec::new());
+        self.assembly.remove_expired(now, |first, unit_key| {
+            self.queue.iter_items(first).any(|item| matches!(*item, Item::Shard { key, .. } if key == unit_key))
+        });
         for event in self.assembly.events.drain(..) {
             match event {
                 Event::Request { stripe, key, round } => {

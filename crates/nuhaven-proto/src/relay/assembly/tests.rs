@@ -176,7 +176,38 @@ fn flood_of_one_partner_is_bounded_and_removes_only_its_own_shards() {
     assert!(fixture.assembly.units.len() < 4000 && fixture.assembly.expiries.len() == fixture.assembly.units.len());
     fixture.insert_shards(12..23);
     assert_eq!(fixture.poll_units().len(), 1);
-    fixture.now += UNIT_LIFETIME;
-    fixture.poll_units();
+    fixture.assembly.remove_expired(UNIT_LIFETIME, |_, _| false);
+    assert_eq!((fixture.assembly.units.len(), fixture.assembly.held_bytes()), (0, 0));
+}
+
+#[test]
+fn unit_outlasts_its_wait_in_the_queue_and_is_not_regenerated() {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.assembly.describe_unit(
+        fixture.now,
+        fixture.key,
+        fixture.encoded.description,
+        &fixture.encoded.shards[OWN_STRIPE],
+    );
+    fixture.assembly.remove_expired(UNIT_LIFETIME, |_, _| true);
+    fixture.assembly.record_turn(2 * UNIT_LIFETIME - REPAIR_DELAY, fixture.key);
+    fixture.now = 2 * UNIT_LIFETIME;
+    fixture.assembly.remove_expired(fixture.now, |_, _| false);
+    fixture.insert_shards(0..21);
+    assert!(matches!(fixture.poll_units()[..], [DecodedUnit { regenerated: None, .. }]));
+    fixture.assembly.remove_expired(3 * UNIT_LIFETIME, |_, _| false);
+    assert!(fixture.assembly.units.is_empty());
+}
+
+#[test]
+fn unit_expires_once_the_queue_has_dropped_its_shard() {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.assembly.describe_unit(
+        fixture.now,
+        fixture.key,
+        fixture.encoded.description,
+        &fixture.encoded.shards[OWN_STRIPE],
+    );
+    fixture.assembly.remove_expired(UNIT_LIFETIME, |_, _| false);
     assert_eq!((fixture.assembly.units.len(), fixture.assembly.held_bytes()), (0, 0));
 }
