@@ -124,6 +124,8 @@ class SubscriptionTest(unittest.TestCase):
         return output.decode()
 
     def test_examples_continue_after_an_interrupt(self) -> None:
+        # A background job ignores SIGINT, and so would the example. A handler is not inherited.
+        self.addCleanup(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.default_int_handler))
         node = self.nodes[0]
         self.checkpoint_file.write_text(node.client.get_checkpoint())
         environment = os.environ | {"NUHAVEN_TOKEN": node.token_file.read_text()}
