@@ -105,8 +105,8 @@ MUTATIONS = [
     Mutation(
         "unbound indexes count",
         "votes/binder.rs",
-        "table.get_branch_bits(version, word)",
-        "u64::MAX",
+        "branch_bitmap.iter_mut().zip(known_bitmap).for_each(|(bits, known_bits)| *bits |= known_bits)",
+        "branch_bitmap.fill(u64::MAX)",
         "binding::index_below_an_unknown_tip_counts_only_once_that_tip_is_bound",
     ),
     Mutation(
@@ -119,7 +119,7 @@ MUTATIONS = [
     Mutation(
         "unlimited attempts to match a tag",
         "votes/binder.rs",
-        "vote_table.clear_bit(position, MATCH_PLANE, claim.voter)",
+        "vote_table.clear_bit(position, MATCH_PLANE, voter)",
         "",
         "binding::voter_gets_one_attempt_to_match_a_tag",
     ),
