@@ -42,15 +42,31 @@ The share should have told them apart. At 64 nodes under `flood-hub`, the p99 wa
 A model of the queue alone, which is not in the tree, did not reproduce the delay at 64 nodes. For 3,000 members with all attackers flooding, it gives a p99 of 26 s on 200 Mbit/s, 8 s with the reverted rank, and 0.14 s on 300 Mbit/s.
 Under `mixed` it gives no wait. So **floods that take the attackers' whole fifth are probably not solved at full size**.
 
+### A unit that was charged twice
+
+The test of a burst of 32 senders missed its time. A trace showed the queue's buckets full at 160 units/s while only 70 were delivered. A unit expired 2 s after its offer, even if its shard was still queued.
+It was then decoded "without an offer", regenerated, queued and charged again, so **a wait of over 2 s halved the capacity, which lengthened the wait**. A unit now lives as long as its shard is queued, and for a second after its turn.
+The first guess was the larger burst; the test failed with five sizes of it. This probably explains the growing delay under `flood-hub` below, which was measured before the fix.
+
 ## Results
 
-`simulate --full-quorums --network wan --rate 2000 --byzantine 0.2 --seed 101`, one run each, on several commits before 4dba7b0f. These are shorter than the benchmark's 24 s, and a flood's damage grows with time.
-Several longer runs with floods did not finish within their time on the shared machine.
+These are of 4dba7b0f, at 2,000 updates/s on `wan` with a fifth of the nodes hostile, on an idle 32-core AMD EPYC machine without AVX-512. Nothing was tuned to the seeds 301, 302 and 303. Every update reached every node.
+
+| Setup | Attack | p50, ms | p99, ms | Notes |
+|---|---|---|---|---|
+| 50 processes, 60 s | The brief's mix | 573, 558, 564 | 655, 617, 620 | Ratios up to 1.60 and 2.56; 123 to 155 µs; 227 MB |
+| | `mixed`, crash | 592, 570, 560 | 888, 1,256, 1,786 | Worst seconds 6.5, 8.2, 2.4 s. Recovery 4.9, 5.9, 5.5 s; the last two violate totality |
+| | `flood-hub` | 624, 754, 951 | 745, 17,799, 14,939 | Grows from the sixth second, before the first delivery, for all sizes |
+| 512 simulated, 24 s | The brief's mix | 830, 790, 737 | 907, 874, 819 | Ratios up to 1.99 and 2.69 |
+| | `drop-all` at relays | 843 | 933 | |
+| | `mixed`, crash | 900 | 11,874 | Under 1 s before the crash. 10.8 s of it until the signature. Recovery 7.7 s, which violates totality |
+
+A run of `flood-hub` with the fix, on a machine that lost 46% of its time to other tenants, collapsed from its first second. It shows nothing about the fix.
+
+Earlier, shorter runs were `simulate --full-quorums --network wan --rate 2000 --byzantine 0.2 --seed 101`, one each, on several commits. A flood's damage grows with time, so they understate it.
 
 | Nodes, seconds | Attack | p99, ms |
 |---|---|---|
-| 512, 4 | The brief's mix, after 14 s of warm-up | 852; p50 760. Ingress and egress ratios 2.04 and 2.99 |
-| 512, 7 | `mixed` with a crash, after 3 s of warm-up, before the review and the new pulls | 2,716. A recovery of 6.4 s violated totality |
 | 128, 6 | `drop-offers`, `delay-shards`, `drop-late`, `flood-resend` | 792, 837, 854, 854 |
 | 128, 6 | `lie-shards`, `withhold-shards`, `flood-shards`, `flood-imitate` | 858, 858, 861, 872 |
 | 128, 6 | `lie-unit`, `withhold-burst`, `withhold-parent` | 943, 957, 999 |

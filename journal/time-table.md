@@ -179,7 +179,7 @@ The order of work stays: fewer packets and bytes per node, then a send window th
 **Question.** Six nodes share about 90 MB/s and 1.7 cores of a host, which is less than the links and CPUs of the benchmark. Do real processes and networks keep the simulated result
 once each node has twice that? If they do, the hosts were the limit; if not, the simulator lacks something. One machine cannot run 512 nodes at peak, so this takes 172 four-core hosts for about 10 minutes.
 
-**Answer.** Partly. Nine tenths of the nodes come near the simulation, at 1.1 s against 0.76 s for the typical update. The rest is the tail: nodes on hosts that lose a third of their time to other tenants.
+**Answer.** Partly. Nine tenths of the nodes come near the simulation, at 1.1 s against 0.8 s for the typical update. The rest is the tail: nodes on hosts that lose a third of their time to other tenants.
 They fall behind although they stop voting, which the simulator does not show, because each of its nodes has a steady core.
 
 One run per column, of 4dba7b0f with seed 301 and the default intervals, for 60 s. A calibration left out 17 of the 172 hosts; 19 of the others ran the attackers. The network and the crash are as above.
