@@ -59,6 +59,8 @@ These are of 4dba7b0f, at 2,000 updates/s on `wan` with a fifth of the nodes hos
 | | `flood-hub` | 624, 754, 951 | 745, 17,799, 14,939 | Grows from the sixth second, before the first delivery, for all sizes |
 | 512 simulated, 24 s | The brief's mix | 830, 790, 737 | 907, 874, 819 | Ratios up to 1.99 and 2.69 |
 | | `drop-all` at relays | 843 | 933 | |
+| | `flood-hub` | 5,672 | 21,194 | 13.3 s in the first second; 18.4 s until the signature. Quiet senders 6.2 s. Violates totality |
+| | `mixed` | 792 | 861 | |
 | | `mixed`, crash | 900 | 11,874 | Under 1 s before the crash. 10.8 s of it until the signature. Recovery 7.7 s, which violates totality |
 
 A run of `flood-hub` with the fix, on a machine that lost 46% of its time to other tenants, collapsed from its first second. It shows nothing about the fix.

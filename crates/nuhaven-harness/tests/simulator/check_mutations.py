@@ -133,8 +133,8 @@ MUTATIONS = [
     Mutation(
         "follower's threshold for the whole sample",
         "broadcast/tally.rs",
-        "get_word(samples.committee_bitmap())",
-        "u64::MAX",
+        "count_common_bits(new_bitmap, samples.committee_bitmap())",
+        "count_common_bits(new_bitmap, &samples.current().bitmap)",
         "binding::reports_from_outside_the_committee_require_the_feedback_threshold",
     ),
     Mutation(
