@@ -12,6 +12,8 @@ use crate::types::FederationId;
 pub struct RosterDraft {
     pub authority: Authority,
     pub budget: Budget,
+    /// See [`Roster::min_wire_version`].
+    pub min_wire_version: u8,
     /// Indexed by member id: append new members, and revoke members instead of removing them.
     pub members: Vec<Member>,
     /// Overrides the computed sample size. The number of active members gives full quorums.
@@ -28,6 +30,7 @@ impl RosterDraft {
         Self {
             authority,
             budget: Budget::DEFAULT,
+            min_wire_version: 0,
             members: Vec::new(),
             sample_size: None,
             federation,
@@ -53,6 +56,7 @@ impl RosterDraft {
         let previous_authority = roster.previous_authority.as_ref().unwrap_or(&roster.authority);
         Self {
             budget: roster.budget,
+            min_wire_version: roster.min_wire_version,
             members: roster.members.iter().map(|member| Member::clone(member)).collect(),
             version: roster.version,
             previous_hash: roster.previous_hash,
@@ -75,6 +79,7 @@ impl RosterDraft {
             previous_hash: self.previous_hash,
             previous_authority: self.previous_authority.filter(|previous| *previous != self.authority),
             authority: self.authority,
+            min_wire_version: self.min_wire_version,
             thresholds: thresholds.map_err(|error| RosterError::Unsafe { member_count, reason: error.to_string() })?,
             budget: self.budget,
             members: self.members.into_iter().map(Arc::new).collect(),

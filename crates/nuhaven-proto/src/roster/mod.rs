@@ -3,6 +3,7 @@
 mod delta;
 mod draft;
 mod error;
+mod header_encoding;
 mod history;
 mod log;
 mod member_encoding;
@@ -82,10 +83,19 @@ pub struct Authority {
     pub keys: Vec<AuthorityPublicKey>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Role {
+    #[default]
+    Voter,
+    /// Publishes and receives, but is in no sample, quorum or stripe.
+    Observer,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     pub name: String,
     pub keys: PublicKeys,
+    pub role: Role,
     /// `host:port` of the member's UDP socket.
     pub addresses: Vec<String>,
     pub quota: Quota,
@@ -96,7 +106,8 @@ pub struct Member {
 
 impl Member {
     pub fn new(name: impl Into<String>, keys: PublicKeys, addresses: Vec<String>, quota: Quota) -> Self {
-        Self { name: name.into(), keys, addresses, quota, reserved_bytes_per_second: None, is_revoked: false }
+        let (role, reserved_bytes_per_second, is_revoked) = Default::default();
+        Self { name: name.into(), keys, role, addresses, quota, reserved_bytes_per_second, is_revoked }
     }
 }
 
@@ -110,6 +121,8 @@ pub struct Roster {
     pub authority: Authority,
     /// The authority of the previous version, if it differs. Both authorities must then sign this version.
     pub previous_authority: Option<Authority>,
+    /// The lowest wire version that every member must support, or 0 if the roster states none.
+    pub min_wire_version: u8,
     pub thresholds: Thresholds,
     pub budget: Budget,
     /// Indexed by [`MemberId`]. Revoked members keep their index.

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::header_encoding::OptionalFields;
 use super::member_list::CHUNK_MEMBER_COUNT;
 use super::validate::{MAX_ADDRESS_COUNT, MAX_ADDRESS_SIZE, MAX_MEMBER_COUNT, MAX_NAME_SIZE, check_range};
-use super::{Authority, Budget, MemberList, Roster, RosterDigest, RosterError, RosterHash};
+use super::{Authority, Budget, MemberList, Role, Roster, RosterDigest, RosterError, RosterHash};
 use crate::keys::{AuthorityKey, AuthorityPublicKey};
 use crate::params::Thresholds;
 use crate::types::{FederationId, MAX_PACKET_SIZE, Seq};
@@ -20,8 +21,8 @@ use crate::types::{FederationId, MAX_PACKET_SIZE, Seq};
 pub const MAX_ROSTER_SIZE: usize = 8 << 20;
 pub const MAX_MANIFEST_SIZE: usize = 32 << 10;
 const MAGIC: &[u8] = b"NHROSTER";
-/// A file has format 1, which every release reads, unless it states a reserved rate.
-const MAX_FORMAT_VERSION: u8 = 2;
+/// A file has the lowest format that can express its roster, so that earlier releases read it if possible.
+const MAX_FORMAT_VERSION: u8 = 3;
 
 // Keys, quota, reserved rate and length prefixes take less than 128 bytes per member.
 const _: () =
@@ -43,7 +44,10 @@ impl SignedRoster {
             version: roster.version,
             previous_hash: roster.previous_hash,
             authority: roster.authority.clone(),
-            previous_authority: roster.previous_authority.clone(),
+            optional: OptionalFields {
+                previous_authority: roster.previous_authority.clone(),
+                min_wire_version: roster.min_wire_version,
+            },
             thresholds: roster.thresholds,
             budget: roster.budget,
             chunk_hashes: hash_chunks(&roster.members, None),
@@ -62,7 +66,7 @@ impl SignedRoster {
             return Err(RosterError::FormatVersion { actual: *format_version, supported: MAX_FORMAT_VERSION });
         }
         match postcard::take_from_bytes(body) {
-            Ok(((manifest, members), [])) if get_format_version(&members) == *format_version => {
+            Ok(((manifest, members), [])) if get_format_version(&manifest, &members) == *format_version => {
                 Self::from_parts(manifest, members)
             }
             _ => Err(RosterError::Malformed("it is truncated or corrupt; transfer it as a binary file")),
@@ -84,10 +88,20 @@ impl SignedRoster {
     }
 
     fn from_matching_parts(manifest: Manifest, members: MemberList) -> Self {
-        let Header { federation, version, previous_hash, authority, previous_authority, thresholds, budget, .. } =
+        let Header { federation, version, previous_hash, authority, optional, thresholds, budget, .. } =
             manifest.header.clone();
-        let roster =
-            Roster { federation, version, previous_hash, authority, previous_authority, thresholds, budget, members };
+        let OptionalFields { previous_authority, min_wire_version } = optional;
+        let roster = Roster {
+            federation,
+            version,
+            previous_hash,
+            authority,
+            previous_authority,
+            min_wire_version,
+            thresholds,
+            budget,
+            members,
+        };
         Self { roster: Arc::new(roster), hash: manifest.compute_hash(), manifest: Arc::new(manifest) }
     }
 
@@ -107,7 +121,9 @@ impl SignedRoster {
     /// The content of the roster file, encoded anew by each call.
     pub fn encode(&self) -> Bytes {
         let members = &self.roster.members;
-        [MAGIC, &[get_format_version(members)], &encode_value(&(&self.manifest, members))].concat().into()
+        [MAGIC, &[get_format_version(&self.manifest, members)], &encode_value(&(&self.manifest, members))]
+            .concat()
+            .into()
     }
 
     /// The encoded [`Manifest`], which proves this version without its members.
@@ -177,7 +193,7 @@ pub(super) struct Header {
     pub version: u16,
     pub previous_hash: RosterHash,
     pub authority: Authority,
-    previous_authority: Option<Authority>,
+    pub optional: OptionalFields,
     thresholds: Thresholds,
     budget: Budget,
     pub chunk_hashes: Vec<[u8; 32]>,
@@ -217,7 +233,7 @@ impl Manifest {
 
     /// The authority that this manifest claims for its previous version. [`Self::verify_signatures`] covers it.
     pub(super) fn get_previous_authority(&self) -> &Authority {
-        self.header.previous_authority.as_ref().unwrap_or(&self.header.authority)
+        self.header.optional.previous_authority.as_ref().unwrap_or(&self.header.authority)
     }
 
     pub(super) fn check_federation(&self, expected: FederationId) -> Result<(), RosterError> {
@@ -251,8 +267,12 @@ impl Manifest {
 
     /// The authorities that must sign, each with the roster version that lists it.
     fn iter_authorities(&self) -> impl Iterator<Item = (u16, &Authority)> {
-        let Header { version, authority, previous_authority, .. } = &self.header;
-        previous_authority.iter().map(|previous| (version.saturating_sub(1), previous)).chain([(*version, authority)])
+        let Header { version, authority, optional, .. } = &self.header;
+        optional
+            .previous_authority
+            .iter()
+            .map(|previous| (version.saturating_sub(1), previous))
+            .chain([(*version, authority)])
     }
 
     fn is_authority_key(&self, key: &AuthorityPublicKey) -> bool {
@@ -260,8 +280,14 @@ impl Manifest {
     }
 }
 
-fn get_format_version(members: &MemberList) -> u8 {
-    if members.iter().any(|member| member.reserved_bytes_per_second.is_some()) { 2 } else { 1 }
+fn get_format_version(manifest: &Manifest, members: &MemberList) -> u8 {
+    if manifest.header.optional.min_wire_version > 0 || members.iter().any(|member| member.role == Role::Observer) {
+        3
+    } else if members.iter().any(|member| member.reserved_bytes_per_second.is_some()) {
+        2
+    } else {
+        1
+    }
 }
 
 /// Takes the hash of each chunk that equals that of `base` from its manifest.

@@ -90,7 +90,7 @@ pub fn describe_settings(roster: &Roster) -> [(&'static str, String); 3] {
 
 /// Returns all fields except the name.
 pub fn describe_member(member: &Member) -> [(&'static str, String); 5] {
-    let Member { name: _, keys, addresses, quota, reserved_bytes_per_second, is_revoked } = member;
+    let Member { name: _, role: _, keys, addresses, quota, reserved_bytes_per_second, is_revoked } = member;
     let quota = match *quota {
         Quota::DEFAULT => "default".to_owned(),
         Quota::HUB => "hub".to_owned(),

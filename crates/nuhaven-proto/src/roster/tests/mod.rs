@@ -1,4 +1,5 @@
 mod forks;
+mod format_3;
 mod log;
 mod reservations;
 mod steps;
