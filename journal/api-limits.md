@@ -27,3 +27,14 @@ their socket accepts bytes, and only 256 stalled connections stay open. The peak
 freed pages only under later load.
 
 `tracing-appender` was rejected for the log queue: with a full queue its guard prints to standard output, which may be the same blocked pipe.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/api.md#limits) has the summary.
+
+A client cannot keep others out by holding a resource. One body counts as at most 32 MiB of the buffers, and at most 256 connections may have read nothing for 5 s.
+
+| Exhausted | What the node does |
+|---|---|
+| Connections | It closes the one that is unused for longest, those without a token first. If all are in use, each closes after its next response, and waiting publishers get 202 before their timeout. |
+| Streams or buffers | It closes a connection that has transferred nothing for 5 s, or else one of the token that holds the most, if that is more than the caller's token would hold. Otherwise it answers 429. |

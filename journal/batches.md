@@ -47,3 +47,17 @@ A test of `fork` found that parent and child drew the same idempotency keys from
 - The rest is flat: the lookup of keys 10%, delivery 13%, the socket 10%. The thread is idle for about a quarter of the time, probably between two requests.
 - Not tried: encoding and uploading the next request during the current one, which could use that quarter.
 - One run each on the same machine: 5,300 per second through `nuhaven batch` and 201 per second of 64 KiB, both with the default budget, and 54 per second in a loop of `publish`.
+
+## Client throughput in release 0.8.0
+
+Updates of 1 KiB per second, in runs of 100,000 with four nodes on loopback and their data in memory. Other work took most of the 32 AMD EPYC cores, and the slower runs are the busier ones.
+
+| One client | Runs | Lowest | Highest | Client CPU per update |
+|---|---|---|---|---|
+| `publish_batch` until saved, with the default budget, which allows about 7,700 | 4 | 6,300 | 7,500 | 19 µs |
+| The same with a budget of 30,000 per second | 6 | 5,500 | 10,000 | 18 µs |
+| The same with `wait=False` | 6 | 5,800 | 11,600 | 19 µs |
+| `Subscription` | 16 | 25,800 | 90,500 | 20 µs |
+| The same with `roster_file` | 16 | 6,900 | 12,000 | 95 µs |
+
+The publisher's node limits the rate, with about one core. A member needs a [hub's quota](../docs/roster.md) to sustain it. A loop of `publish` waits for each update, and gets about 50 per second.

@@ -50,3 +50,24 @@ one lacks `<scope>`, one has a DTD and one has an empty `<urgency>`. Three from 
 Four maps of the NSW Rural Fire Service got their boxes.
 
 An alert whose area has only geocodes gets no `bbox`, even if another of its areas has a polygon. A box that is too small hides a warning, and a missing one only costs a reader some attention.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/formats.md) has the summary.
+
+The node checks the elements, their counts and fixed values, times, references and shapes. It accepts any order of elements, any namespace prefix, times with `Z`,
+empty polygons, and extensions in other namespaces. It does not verify an XML signature, or that the member may speak for the alert's `<sender>`.
+
+Each alert in `<references>` that the node has in its log, outbox or [current state](../docs/current-state.md) becomes a link, up to the limit of 64, so no node delivers a cancellation before its alert.
+The member's own copy is preferred.
+
+An `Update` or `Cancel` takes the subject of the oldest referenced alert that this member has published with the same `<status>`. A chain of revisions therefore
+has one subject, also one that you chose. Without such an alert, the subject follows from the oldest reference. Another member's alert never selects it.
+A `Cancel` also takes the highest priority and the areas of those alerts, so that it passes the same filters.
+
+The search goes back to a day before the oldest reference's `<sent>`. It parses the member's own alerts for at most 1 s, and other members' for another.
+A retry with the same `Idempotency-Key` cites what the first attempt cited. If that has been pruned since, the retry gets 422 `key_reused` and publishes nothing.
+
+An alert that follows its own cancellation applies again. A GeoJSON edge that spans over 180° makes the `bbox` cover every longitude.
+
+A node parses one document at a time for publishers, and one for readers. It parses nothing on delivery.

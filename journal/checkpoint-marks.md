@@ -37,3 +37,23 @@ The stream is a state machine that returns the reads that it needs. The HTTP dri
 
 **Old copies.** The first version compared no copy of release 0.6.0 or earlier with a checkpoint. A regression test showed a repeat after a failover between two nodes that store them in opposite orders.
 A stream now reads the stored aliases once, at its start, and only if the client lacks a message of format 1. It no longer waits for a copy that the node lacks, or rewrites citations, so those cases of U7 remained for old history. [old-copies-and-damage](old-copies-and-damage.md) has what became of them.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/api.md#checkpoints) has the summary.
+
+A client that ignores `origin_seq` works too. A heartbeat with that number follows each such record, and a node derives it from a stored `seq`. If the node has pruned or skipped
+that `seq`, or lacks it after a wait of 20 s, it ignores the entry. That client can then get those updates again, or a 410 for them.
+
+On a filtered stream, heartbeats with `last_seen` entries come before the first record from each later log segment, on first reaching the end of the log, and then at least every 5 minutes while the log grows.
+
+A heartbeat has a mark once enough members have a sender's first update of a new incarnation.
+
+A marked entry also covers the updates that precede it through `prev`. Entries of releases up to 0.6.0 are not replaced, except for the last one.
+
+| The node | What a stream does at an earlier record of that sender |
+|---|---|
+| Has not yet delivered the marked incarnation | It waits, and heartbeats report that as lag. After 20 s in which the node is `ready` without lag, it ends with 410. |
+| Has a gap at the start of that incarnation, or of a preceding one | It answers 410. |
+
+With `accept_gap=true`, such a mark covers all of the sender's earlier incarnations instead. It always covers what the node has pruned or skipped of them.

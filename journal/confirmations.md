@@ -30,3 +30,17 @@ A dependency through records that the filter skips is invisible in the signed da
 500 seeded histories, with a liar that omits, adds, replaces and reorders records and claims gaps. The first version failed one: a liar that sent a false record and a gap over it got a gap printed. A node's gap now counts only if it has not sent the record.
 The end-to-end tests put an editing proxy in front of a real node. Replaying 41,243 records from three nodes took 18.4 s against 2.8 s from one without verification, in one run on a busy machine: each copy is parsed and verified by itself, on one thread.
 The latency on a link of 2 Mbit/s at peak was not measured.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/cli.md#confirmations) has the summary.
+
+| A node | What `subscribe` does |
+|---|---|
+| Alters a record | Warns, and stops reading that node. It fails once fewer than `K` are left |
+| Omits a record | Warns when the node sends a later record of that sender, or still reports no lag 10 s later |
+| Sends a record or gap that `K` others pass without it | Warns, and prints nothing. A `late` record of an earlier incarnation counts as that too |
+| Disagrees, and neither side has `K` | Prints a gap if one of them reports a gap there. Otherwise it fails before that record, and names both sides |
+
+Without a saved checkpoint, it starts at the oldest record that `K` nodes retain; with fewer than `2K - 1` answering, a liar can move that start up to the present. One node counts a `--last` above 0.
+The unsigned fields, such as `cursor` and `delivered_at`, are one node's. The checkpoint gets no `ancestors` marks.

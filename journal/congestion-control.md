@@ -77,3 +77,28 @@ and 0.5% loss, packets of 64 KiB per second rose from 340 and 349 to 350 and 353
 
 On 20 real processes, the satellite bursts have a p99 of 4.5 to 4.9 s (four runs), where the transport alone needs about 3 s. In one of them the nodes also pulled
 44 MB and counted 852 duplicates, while the four satellite nodes needed 42 MB in total. A new session, also after a rekeying, starts with a new window.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/transport.md#queues-and-loss) has the summary.
+
+Each session has a window of unreported bytes, between 3 KB and 4 MiB. It starts at 512 KiB, or at a quarter of that on a satellite path.
+Beyond a burst of up to 144 KiB, a session sends at most 1.5 windows per round trip.
+
+A loss is congestion if the path has a queue of more than 5 ms and 1/12 of the round trip, or if several separate losses exceed 5% of the datagrams. The window then
+shrinks and follows Cubic, but without a queue it stays at 32 KiB or more, unless over a third of the bytes are lost, as behind a packet rate limit. Other losses do not slow the session. The queue is measured one way, from kernel receive timestamps, so a paused receiver is not taken for congestion.
+
+The comparison with kernel TCP comes from:
+
+```sh
+cargo build -p nuhaven-net --example bulk_transfer
+sudo tools/link-sharing/measure.py target/debug/examples/bulk_transfer --algorithm bbr --round-trip-ms 80 --queue-ms 100
+```
+
+Simulated, with 0.5% loss and queues of 100 ms (`cargo test -p nuhaven-net congestion -- --nocapture`). Headers take 5% of a link.
+
+| Traffic | Result |
+|---|---|
+| A stripe of 0.6 MB/s from idle, 20 to 160 ms, receiver paused for up to 500 ms | p99 at most 6 ms after the earliest possible arrival |
+| Catch-up from 1 to 16 peers, on 5 to 200 Mbit/s, 20 to 660 ms | Payload is 91 to 96% of the link. With 16 peers on 5 Mbit/s, the queue drops 9% |
+| 40 packets of 64 KiB at once from 1 to 20 peers, 20 Mbit/s, 660 ms | Medians of 2.9 to 3.4 s for the first burst, then 2.2 to 2.4 s. The slowest of 60 seeds took 4.3 s |

@@ -36,3 +36,35 @@ At 100/s every message was displayed. The script heap stayed under 10 MB.
 
 Text search runs in the browser, because the node has no text index and does not decode charsets. It scanned 14,000 records in 3.7 to
 4.7 s. That is only 7 s of peak traffic, so a search far back needs a sender, type or time filter.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/console.md) has the summary.
+
+A node that catches up gets its messages in another order than they were written in. If most of the 100 latest messages were delayed
+or are further down, the page lists them first, by time of writing. A row marks where the order of arrival resumes.
+
+The list holds still while you point at it, scroll it, or press **Pause**. A button and the tab's title count the new messages
+meanwhile. On a touch screen it starts paused. It holds 1,000 rows, and has a button wherever it leaves messages out.
+
+If the node loses its disk, an open page keeps its rows and adds only the messages that it has not passed. The node gets its history
+back in another order, so to page further back, press **List the messages again** when the list offers it.
+
+Text is decoded by its byte order mark, else the `charset` of its content type, else its XML declaration, else as UTF-8. An unknown charset is read as UTF-8 if that is valid.
+**Show the image** opens PNG, JPEG, GIF, WebP, AVIF and SVG
+at full size. **Download** uses the sender's file name or else the content type, and never gives it the extension of a program.
+
+**Filters** select by sender, type, time of writing, [subject, priority and area](../docs/attributes.md#filters). Add several senders, types or subjects to see any of them. **Search** finds messages
+that contain all the words, ignoring case, accents, quotation marks, the kind of dash and the punctuation around a word. It also reads through
+compression, XML and JSON escapes, subjects and file names, and matches whole words of a row's sender, short id and format, such as `png` or `geojson`. Both also apply to new messages.
+
+The browser does the search, and asks before it downloads more than 16 MiB, so add a filter to search far back. Wherever it has stopped, in the
+history or in a burst of new messages, a row gives the arrival time that it has reached and a button to continue.
+
+If the node can no longer tell whether it has published an update, the page
+says so: search for the update, and press **Publish as a new update** if it is missing. The **Outbox** lists the node's
+unsent updates, from all its clients, and your latest three saved ones. An unconfirmed update stays listed until it is saved or you
+remove it, even if the node loses it. Your own also survive a reload, unless the page warns that the tab's storage is full.
+The page asks before signing out discards a draft or an unconfirmed update, and before you leave it with a draft or an update that the node does not hold.
+
+The content security policy forbids inline script and the conversion of strings to markup, except for two parsers whose documents are never displayed.

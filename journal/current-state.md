@@ -62,3 +62,20 @@ A set of matching keys per stream cannot be rebuilt for a resumed cursor. One sh
 
 `feedparser` 6.0.14 took an entry's id for its link until the entry had a link of type `text/html`. GDAL 3.12.4 opened the GeoJSON with `GeoJSON:`, but not through `/vsicurl/`, which `pyogrio` uses for a plain URL and which needs a size and ranges.
 Both now open the feeds over HTTP with a password, and GDAL opens the Atom feed too. That check is not part of CI.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/current-state.md) has the summary.
+
+A sender that signs more loses its oldest entries above 125% of its limit. That depends only on its updates and their roster versions, so it is the same at every node that has delivered them all.
+An honest sender can get there only if it adds subjects while its own state is incomplete, or if its limit falls by a fifth while updates are queued.
+
+The fetch after a gap takes 256 entries per round:
+
+1. It asks the committee to list them, and after 1 s the whole sample. A listing counts once its member has the range, and this node has all that the member had recorded of that sender.
+2. An entry stays if 177 of the sample or 68 of the committee list it, and goes if as many omit it. Entries of a recorded range only disappear, so honest members converge.
+3. It pulls the missing messages from up to 8 of those members. A subject that the log has updated since the gap keeps that update.
+
+If more than 335 sample members lack the range too, their listings count as well. A node answers one request at a time, in turn, with up to an eighth of its uplink.
+
+While silent members could still supply the proof, the node waits.

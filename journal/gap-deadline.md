@@ -94,3 +94,29 @@ Without the pass over the headers, that would be a gap while a member serves it,
 - A holder that is unreachable for a few seconds at the wrong time now causes a gap. Before, it had a minute.
 - A hostile member that claims a range delays its gap by 5 s, and by up to 60 s if it starts a response and never ends it. With real history to serve, it can extend that at one message per 2 s.
 - A single holder's messages before a range that nobody holds remain part of the gap ([M15](bug-M15-single-holder-before-gap.md)). That is now the stated rule.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/protocol.md#pruned-history) has the summary.
+
+| Member | Is awaited |
+|---|---|
+| Answers that it lacks the slot | No longer. It may be catching up too, so it is asked again every second until a holder serves the range. |
+| Answers no search | For 5 s, or for 2.5 s if it sends nothing else either; once per catch-up. If one of its responses is arriving, it counts as claiming the slot, since its answer may be queued behind that. |
+| Claims the slot | For 5 s. Each pruned message that arrives extends that by 2 s, up to 5 s from then. While a response is arriving, the time runs 12 times slower. A long transfer adds a twelfth of its duration to the 5 s, up to 60 s. |
+| First claims it more than 5 s into the search | Only while it serves. It is still asked for the slot. |
+
+Time in which the node does not ask is excluded, and a response that it drops for a backlogged disk or a missing roster counts as served.
+Payloads without room in the working space get their own 5 s afterwards, so that one unreadable record does not take them into its gap.
+An answer merges its runs beyond eight per range, so such a member is asked again, with one range per missing run.
+For 60 s after a holder has refused a pull because its record is corrupt, it answers that it lacks that slot. It still claims an unreadable one.
+A holder that serves at the minimum rate delays only the chains that it claims and their dependents. A sender's chains get their gaps in order.
+
+Meanwhile the node votes for the new messages of those chains. A decided `prev` counts as voted for, and 177 echoes stand for its own check of the links.
+It echoes only a message that follows all known deliveries of its sender. It keeps every payload that it has voted for, even beyond its working space.
+
+One holder is enough if the members together hold every message from that slot up to a confirmed id, which covers its ancestors. A message before a range that nobody
+holds needs 177 delivery reports of its own. Without them it is part of the gap, because its holder and its sender could have invented it.
+If enough members hold it, it waits 5 s for their reports, from when it is the next to deliver.
+
+The minimum rate of a holder is one message per 2 s, or a response whose bytes keep arriving and that is complete within 60 s.

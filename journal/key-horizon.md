@@ -59,3 +59,14 @@ Capping the keys at what the page cache holds was rejected, because an upgrade w
 
 The store's benchmark saved 3 million keys under a limit of 1 GiB, twice their share, at 28,400 per second. The engine thread took 4.7 µs per message with the lookup, and the directory ended at 902 MiB with 508,000 records.
 That is one run on 32 shared cores at a load average of 57; `docs/storage.md` has the options.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/storage.md#idempotency-keys) has the summary.
+
+The node computes the horizon as the present time less the running time that its keys cover, and less the outages since its oldest key file. It is never more than the age limit ago.
+This assumes that the clocks of node and client agree, and did so before an outage: a clock that is set forward while the node is down looks like a longer outage.
+After the clock is set back, the readings before its last four steps also count, for attempts up to a day before the horizon that they give. If it is set back by more than the keys cover, such retries get `outcome_unknown` until it has caught up.
+An older reading from before a step of over a day counts for every earlier attempt, until a day after the keys from before that step have expired. If it was far in the future, every retry with an unknown key gets `outcome_unknown` for that time.
+
+After a disk loss with a gap in the node's own history, the [key horizon](../docs/api.md#retries) of urgent updates is the time of that gap's discovery.

@@ -51,3 +51,27 @@ up to 5 s of voting time while the sender pulls that id from random sample membe
 | **Two copies at once if no peer is about to get one** | Chosen: the update is queued, or the node is disconnected. The copies end the batch, so they share one padding. |
 
 A signed update that waits behind a full send window of a connected node keeps the delays, as in release 0.6.0.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/api.md#aliases) has the summary.
+
+A stream sends the copy that its node delivered first as a record, whatever its filter. It omits the second, or with `aliases=true` sends an alias line
+in its place. `/v1/messages/{id}` serves both.
+Nodes may have the copies in opposite orders. If a node has both, and a checkpoint has only the second, the first is the alias, although later records cite it.
+
+If a checkpoint names an update of those releases that the node lacks, the stream waits for it before that sender's other unseen updates of those releases. It ends with 410 after 20 s in which the node is
+`ready` without lag, or if a later gap covers the named update. With `accept_gap=true` it continues instead, and may repeat an update.
+
+A sender may cite either copy. While the alias is retained, a record's `prev` and `links` name the record. With `header=true` they are the signed ids,
+and a client that resolves them needs `aliases=true`.
+
+In a record of release 0.1.0 or 0.2.0, `duplicate_of` may name another update with the same key, so streams send such a record unless they can confirm the copy. Within retention, the ids of earlier releases work in `link` and in `{id}` paths: a message id that the node replaced, and an outbox id of release 0.2.0, which names whichever update has its key.
+
+- A record has `possible_duplicate` if the node had pruned or skipped part of another incarnation of its sender. Most such records are no duplicates. Records that an earlier release has stored lack the mark.
+
+A checkpoint does not show which copy its client got as the record. After a failover, a reply can therefore cite a copy that the client got as an alias line.
+
+Receivers read no idempotency keys, with one exception. Releases up to 0.6.0 signed updates again, so an update of message format 1 is an [alias](../docs/api.md#aliases)
+if a retained record with its key is in another chain, and has its content and, within 1 s, its timestamp. The log indexes the first use of a key, and the node remembers 1,024 later ones while it runs.
+Without a match, it is a `possible_duplicate` if a slot in another chain of its sender is pruned or in a gap. A sender's fence drops the trailing copies of updates that its saved keys show as recorded.

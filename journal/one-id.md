@@ -80,3 +80,56 @@ sender's pending updates. The sender now also needs reports, from enough members
 | An overdue sender repeats its `Prepare` to 16 members per second, not to all | In an overload every sender is overdue, and 3,000 of them would send 9 million requests. |
 | A new key renumbers all that its old key has signed | At first it did so only on evidence or after a steep step. In 1 of about 4,500 schedules a rotated sender stayed cut off for 172 s, and its carrier then lacked two honest echoes until the stall timeout. Presumably those members had discarded their echo of the original, and could no longer compare its id. |
 | An own update stays in the outbox until it is stable | The log may prune it earlier (R40). It costs a second write of the node's own payloads. |
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/protocol.md#the-sender) has the summary.
+
+Terms start at 2^31, above the incarnations of message format 1.
+
+| Phase | What the sender does | Until |
+|---|---|---|
+| Starting | Nothing. A process cannot tell a restart from a restore, so it never signs in an earlier term. | It has recovered its own messages, and a client publishes or a random delay of up to 20 ms per member has passed |
+| Draining | Sends the slots of its previous term again, so a plain restart needs no carrier | The last one is stable, its roster version is old, or a voter proves a higher term |
+| Preparing, Accepting | The [fence](../docs/protocol.md#the-fence) | A quorum has answered |
+| Signing | Carries its unstable updates in order, saved ones too, and then signs originals. In each roster version it starts over from the last stable slot, after waiting about a second at most for the deliveries to become stable. | The index is exhausted, or a voter proves a higher term |
+| Fenced | Nothing, because another process has completed a fence with this key | A restart |
+
+A signed update cannot be skipped. So a reply stays `queued` until its links to other senders' updates of older roster versions are stable, and later updates wait behind it.
+A link of the current version needs no query, because a quorum of that version was ready for it.
+
+| While a quorum votes | The sender |
+|---|---|
+| A link is not stable for 60 s, and an honest member lacks it | Fails the reply, unsigned |
+| A carrier is overdue, and its update has become stable in another slot | Fences, because members that have pruned the update do not echo the carrier |
+| It has a new key | Renumbers the carriers of all that its old key has signed |
+| No own update becomes stable for 60 s | Asks again what is stable, fences, and renumbers its carriers for the rest of the roster version |
+| An honest member then lacks what the first unstable update depends on, or has only another id there | Signs no further update. After 10 minutes, if one is unsaved, it fences from the last stable update and gives up all later signed ones |
+
+If every copy of a signed update is damaged, it fails with its signed successors, and a new fence restores those that peers hold. That needs the same key, so a carrier first waits up to 5 s for a member to serve the payload.
+
+A queued update of an earlier process fails too, if the fence shows an unknown term or update that is later by the clock. That other data directory may be a copy of this one, and may have sent or deleted it.
+
+The sender repeats its `Prepare` to members that have not answered, to added ones, to each that starts a new term and so may have lost its disk, and to 16 members per second while a slot is overdue. A new key ignores the proposals of the old one, and carries only what its data directory has signed or recorded.
+
+### Carriers
+
+| What the voter knows about the `origin_seq` | Echo if the `seq` is kept | Echo if it is renumbered |
+|---|---|---|
+| It has echoed or recorded another id | No | Only under a newer key |
+| It may have forgotten an id: the index is pruned or in a gap, or it has discarded an echo or delivered a renumbered carrier at or above it | Only if it still has its echo of the unrecorded original, or the id ends a pruned chain | Yes |
+| Nothing, or this id | Only if the roster versions *overlap* | Yes |
+
+The first carrier of a chain follows a stable slot, which the voters may have pruned. It gets an echo once that slot is delivered, unless the voter retains another id
+there. So it shows that an honest member has delivered the slot, but it decides no id there, and its delivery compares none.
+
+A voter serves an original from a carrier or a record too. It never discards the unrecorded originals of its highest echo, or of a proposal that it has accepted.
+
+### Progress
+
+A sender cannot skip a signed update, so what a reply cites must be able to spread without its own sender. An update of the current roster version can: it had a quorum of
+commits in that version, so it has the ready votes of [bound 3 across rosters](../docs/bounds.md#bound-3-across-rosters). An older one may be stranded already, so the reply waits until it is *stable*: `C` members of the sample report it.
+The sender carries its own updates from the last stable one, so it depends on no old slot that may be stranded.
+Revocations and disk losses can still remove the holders of a stable update. The sender then carries from further back, and after 10 minutes fails the updates that depend on a message that an honest member reports to lack.
+A member that is recovering, following or cut off reports no lack. This step is the only one that assumes timing: a connected member that lacks a spreading message at that moment fails those updates too.
+A report names an index and no id. So it does not show that a stranded update is missing if its Byzantine sender has got another id recorded at that `origin_seq`; see [Known issues](../docs/known-issues.md).

@@ -64,3 +64,18 @@ A fault schedule found one more: after a clock step, a fetched key looked expire
 One old case stayed ([U71](old-copies-and-damage.md)). A second copy in format 1 that its sender has echoed may be decided, so the fence carries it, and a node that has pruned the first copy records it. The import drops only a copy without votes.
 
 The test that fails or crashes each file operation in an update's life takes 74 to 77 runs per fault, and passed without a change to the engine. It is stricter than before: every message id must now survive the restore.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/api.md#outbox) has the summary.
+
+An `outbox_id` depends on the idempotency key, the payload, the content type, the attributes and the links as the request gave them.
+
+Until its fence, a node cannot tell a restart from a restore or a disk loss, so any update may have been saved already. A ready node waits up to 2 s for the fence before it answers. Without it, every state but
+`saved` has `"provisional": true`, an unknown id gets 503 `recovering` instead of 404, and so does `/v1/messages/{id}` for an unsaved update from before the start. After a 202 from DELETE,
+request the update again when the node is ready. After a storage failure, the list omits an update whose latest state is not on disk, and its id gets 503 `storage_failed`.
+
+`nuhaven outbox ID --wait` continues after a provisional failure, unless the member is revoked or has equivocated.
+
+- A restored node fails the queued updates of its backup if the member has started or published since. If the backup precedes the first fence of its data directory, that test compares clocks. It cannot tell the restore of a running node's snapshot from a restart
+  if that node has done neither, and then sends a queued update that was deleted in between.

@@ -90,3 +90,38 @@ Of those 230 schedules, the other 223 that finished passed; seed 81 reached a CP
 | The p99 of 2 s | [Restored earlier](changed-tests-one-id.md) |
 
 One run of eb39fb9 passed them: 10 nodes, 150 messages/s for 100 s, with pruning, 5 roster changes and 2 disk losses. It had 402 unanswered and 189 unready probes, and no 404, so only unit tests have exercised that comparison.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/oracle.md) has the summary.
+
+| Promise | Rule |
+|---|---|
+| `authenticity` | All records of an id have equal fields and a valid signature under the roster version of the `origin_seq`. An honest sender's message has the size and the links of a request that was not refused. No node holds evidence against an honest key |
+| `consistency` | A `seq` names one id, in all logs and in what an honest node signs. So does an `origin_seq`. An honest sender's update is renumbered only across a steep roster step or a change of its key, after an upgrade or a stall of 60 s, or outside limit 4 |
+| `no_duplicates` | No log and no subscriber has an id twice, or an alias. An update is delivered under one id, and is signed again only after a disk loss or a reported failure |
+| `no_reordering` | A sender's delivered updates form one chain by `prev`. An update that was accepted before another was requested precedes it. No record is `late`, or follows a gap that contains it |
+| `causal_order` | Each link and `prev` is earlier in the log, or inside an earlier gap. A node lists under `links` only what it has delivered |
+| `idempotency` | One data directory answers one key with one id, and never takes `saved` back, except as an unknown outcome if nodes prune. No two ids are `saved` for one key, and a saved id has the request's content |
+| `durability` | A saved update stays in its sender's log, or returns to it. A cursor stays valid unless its node loses its disk or prunes. A delivered message gets 404 only once that node has pruned it |
+| `checkpoints` | A stream from a checkpoint is the node's log, in order, without what the subscriber has. It gets 410 or a gap only for what the node does not retain |
+| `gaps` | No honest member retained the end of the range while it was connected throughout the last 5 s of the wait. Without pruning there is no gap |
+| `totality` | Every reachable node has what one honest node has delivered, as a record or inside a gap |
+| `totality_time` | It has it within 5 s. After an outage the limit is the backlog's transfer time at 70% of the spare link speed, if that is longer, plus 5 s if nodes prune. In the promise check, a node is `ready` within the same limit |
+| `latency` | Only in the promise check: an accepted update is delivered within 7 s of its request or of its sender's return. It reaches each node within 2 s at p99, unless that node or the sender has an outage or is within its catch-up time |
+| `liveness` | An update that a reachable node holds, or that its client still requests, is delivered. It fails only after a fault that can cause that failure: pruning excuses only an unknown link, and an unknown outcome after the first request. In the promise check, a member answers unless a fault is listed |
+
+`find_state_prefix` checks an answer about the [current state](../docs/current-state.md) against one sender's updates. A test of `nuhaven-node` applies it to ten nodes under load,
+with a long absence, a power loss, a wiped disk, a restore and damaged files. The simulator and the harness publish no subjects.
+
+A node is *reachable* while it runs and is connected to a quorum of running honest members of its current roster, each of which is reachable too.
+An equivocator's message has a time limit only while at most 2% of the members are offline. A node whose link is slower than the workload has none.
+
+### Limits
+
+| Limit | Exceeded if | What is then permitted |
+|---|---|---|
+| 1 | A sender loses its disk in a period in which its key changes, or without `q_u + q_x > n_x + b_u + removed + losses` | That sender's chain may fork, and a retry may be a second update. Each record out of order must be `late` |
+| 2 | A period has a roster step or a disk loss, without `q_u - b_u - removed - losses - absent > b_x`. `absent` counts the members that never return | An update that was in flight has no deadline if its sender is revoked, Byzantine, absent or has lost its disk. Any other is due 65 s after the last event. Their dependents are due once they have spread, and updates may fail from then on. Only the updates of a sender that has sent or cited a stranded one may stay undelivered. With `q_x <= losses + new keys + b_x`, this covers all earlier updates |
+| 3 | The key is Byzantine or stolen | As for limit 1. With a steep step, a new key or pruning, two ids may also share an `origin_seq`, though never a `seq` |
+| 4 | Nodes prune, and there is a roster step or the sender loses data | A record may be `late` after a gap over later carriers of its sender |

@@ -54,3 +54,39 @@ That row also breaks the 5 s bound of totality, at its capacity too. Without hug
 | `--quotas default`, p99 | 1.9 s at 49%; 5.5 and 8.2 s on a saturated host |
 | Burst | Nothing lost; p99 1.9 s at 91%, 13 s at 99% |
 | Catch-up after 4 s offline at peak | 4.6, 5.4 and 6.2 s, which **misses** 5 s. The p99 was 5.0 to 6.7 s. Not traced |
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/protocol.md#flow-control-and-bounds) has the summary.
+
+| Mechanism | Rule |
+|---|---|
+| Admission | A node whose own CPU, disk or link is behind keeps two send windows in its outbox, and accepts more only at the default quota, and none while 32 MiB wait for its disk. Further requests wait for up to 5 s, and then get 429. |
+| Echo window | A node stores a limited number and size of undecided messages per key and roster version: about 1,000 and 17 MiB, and more in smaller rosters and for [hubs](../docs/roster.md#limits). Beyond that it keeps only votes and headers, and pulls after the decision. A carrier counts as two messages. A sender uses half of it, counted from its last stable update. A node with over 65,536 undelivered messages stores five eighths of that number per key. |
+| Lagging messages | Those that are undecided for 5 s share 8,192 to 24,576 vote tallies among their senders: what recent messages leave of 32,768. A chain above its share counts the votes for its first slots only, gets one more slot with each delivery, and queries for the other votes. |
+| Recent messages | They have up to 24,576 tallies and headers. Above that, every chain keeps the same fraction of its own. |
+| Large headers | Undecided messages share 8 MB among their senders for headers above 512 bytes. The others are read from the log again. |
+| Unbound votes | Voters share 56 MiB of claims and 131,072 unknown ids. Above 240,000 undelivered messages both pools shrink, to a third at the least. When a pool is full, a voter above its fair share keeps its commits first, then one claim per sender, then its ready votes. Queries and a new stream replace the evicted votes. [All limits](../docs/bounds.md#memory) |
+| Incarnations | Each is remembered forever, so a sender gets 256 at once, then one per minute, and fewer as it accumulates them. A restart costs one, and so does carrying the first update of a chain. |
+| Requests | Each member has a reserved share of a node's work and reply bytes, and may use a common pool. Its frames and its refusals of pulls each have a rate limit. |
+
+A message that is delivered elsewhere
+when it arrives counts against no budget, quota or incarnation limit.
+
+A message that can no longer be echoed is discarded if it has no vote. One with a vote stays, because Byzantine votes can still complete
+its delivery. One with only an echo is discarded 30 s after its sender has moved to a later term or roster version. Other messages of superseded incarnations leave the echo window at one window per 30 days. A full window ends with the next roster version.
+Byzantine votes can thus decide a message that no honest member holds. Nodes keep searching for it, but once a quorum has answered that it is
+undelivered, it delays no recovery or gap and counts as no lag.
+
+### Modes
+
+After a start, a pause of 1.5 s or a disconnection, a node counts no vote or report and records no gap until 309 sample members, itself included,
+have answered with its roster or an earlier version of it. It may have missed versions, and retired keys can be more than a fifth of an old roster.
+A sender sends a message only once 309 have answered with that message's roster version or a later one, so a recovery after a disk loss learns that version.
+
+Recovery ends when 309 sample members have sent their state, and the node has delivered what 177 of them, or 68 of its committee, report as delivered.
+For up to 1.5 s it fetches the versions that single members vote for, so that it does not echo a second one in place of a forgotten echo.
+
+Catch-up is the following mode, in which a node does less work per message. A follower counts as offline for new messages. It therefore
+votes again as soon as the network stops delivering, and otherwise when it has caught up, with a backoff if it falls behind repeatedly.
+It does not try that for 3 s after a batch has waited for its CPU. While its pulls wait for their window, it pauses its shards and pulls new messages too, which takes less of its link and CPU.

@@ -59,3 +59,24 @@ so such a node shows it twice; widening the match would hide a real update that 
 
 Two guesses were wrong. Comparing only the first use of a key repeated the copy of a second use. And ignoring chains of aliases for the `late` mark was not enough, because the copy can be fetched before its original
 and then is the record. Among chains of format 1, the mark now needs an older timestamp too.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/protocol.md#records) has the summary.
+
+A chain of originals is recorded as a prefix, so the log keeps one `end` index per chain, forever. `broadcast/records.rs` decides from it whether an update is recorded:
+
+| The update's index is | It counts as | Its delivery |
+|---|---|---|
+| At or above `end` | Unrecorded | Raises `end`, and appends a record. It is `late` below a recorded `origin_seq` of its sender. |
+| Below `end`, and pruned, in a gap or retained with this id | Recorded | Yields no record. |
+| Below `end`, and retained with other ids only | Unrecorded; the key has equivocated | Appends a record. |
+
+An echo waits until the cited id is recorded. A delivery waits only for the cited index, and marks a link with another id as unverified: a quorum that has pruned
+the index cannot compare the id, and a false one must not block the members that retain it.
+
+A link or `prior` says nothing about its slot, which may never be decided. If a decided message stalls on one, the node asks its committee for that sender's later chains.
+
+A gap over originals raises `end`. A gap over carriers does not name their originals, so afterwards any cited lower `seq` of that sender counts as recorded,
+unless the carriers after that gap may still hold it, and the delivery first records a gap up to it. That `seq` may be invented, so such a link gets an echo only after 177 echoes, unless `prior` covers it.
+A node without that gap skips such a `prior` once a decided message has waited 5 s for it.

@@ -22,3 +22,18 @@ signed manifest. The manifest is also why a false digest cannot raise an alarm.
 
 **What remains.** If both branches add a member, they assign one id twice. Messages delivered under the discarded branch cannot be
 verified afterwards. Only a branch that most nodes hold can deliver, so the manual says to continue that one.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/roster.md#forks) has the summary.
+
+A node switches to a branch with a higher version that its current authority has signed, unless that branch gives a message that it has
+delivered another sender or key. If the other side has several versions, continue until the number is higher than all of them. You can also apply
+the right roster at each node on the wrong side, once that node reports the fork. A node that switches to a branch that was already longer
+reports the fork until the next version or its restart, because the changes of its own branch are no longer in force.
+
+A fork of an older version, or one that only retired authority keys have signed, is reported only if `feedback_threshold` members of the node's sample are on another branch. A node whose version is higher than that of its peers reports `key_mismatch`, because they cannot check it.
+
+A rejection may mean that the roster has [forked](../docs/roster.md#forks). Every 250 ms, a node sends its roster's signed header to one peer that has rejected it, taking those peers in turn.
+A peer that holds another validly signed roster with that version reports the fork and replies with its own, so both sides have proof without a session. It checks one notice per 250 ms.
+Notices are not paced, and are sent in fragments of 480 bytes. They are encrypted with a key derived from the federation id, which keeps out hosts that never had a roster.

@@ -59,3 +59,19 @@ version and to one random advertiser. Without that one, a hostile member that an
 | 200, with 4 of 20 peers faulty and 10% loss (20 runs) | | 0.9 to 2.0 s |
 
 **A test was wrong.** The expected failure for the log's size measured from before the first sync, so it counted version 1 and would have failed after any fix.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/roster.md#growth) has the summary.
+
+A new member accepts history only from so many delivery reports that one is honest. `sign` and `apply` therefore refuse a version whose
+continuing members, less the tolerated faults of the new roster, [cannot supply those reports](../docs/bounds.md), and name a step that works.
+
+The thresholds are rounded, so a slightly smaller step, such as from 194 to 287, can be refused.
+
+Start the members of each step before the next, and revoke members that are lost for good first. `apply` checks this: while its node sees no quorum of
+ready members, it counts only those and the members of version 1 as continuing. **That check is advisory.** Nodes adopt every validly signed
+version that a peer holds, because they cannot tell whether another node has applied it. A refused version therefore takes effect if a member that they
+already list starts with it as its `roster_file`. Its new members may then stay `recovering` until enough older ones run. Hand out a version only after `apply` has accepted it.
+
+Nodes fetch a version's header and signatures first, and then only the changed chunks. The echo window of a hub grows to four times `burst_messages`, as far as the hubs' common memory allows: in any fifth of the members, they share 165,000 additional messages. Among 3,000 members, each of 30 hubs gets 6,500.

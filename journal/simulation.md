@@ -104,3 +104,82 @@ One minute per target on one core, with debug assertions, no sanitizer and a 64 
 
 The busy query limits, sized for a sample of 512, made seeds 1347, 4314 and 4747 (`flood-excess`) take 6 to 18 s for totality.
 Scaling the interval and slot count by `512 / sample_size` alone brings them within 5 s. Samples above 256 keep the old limits.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/simulator.md) has the summary.
+
+Time advances in steps no longer than the smallest network delay, so nodes run in parallel within a step. Each node is driven
+like the daemon: it reads its socket, polls the engine, then writes and sends. A busy node sleeps until its next batch or the end of a write.
+
+| Part | Simulated as |
+|---|---|
+| Engine, transport | The product's code, one instance per node, with handshakes and encryption. It paces at 95% of the uplink |
+| Log | The product's code on an in-memory file system. A power loss drops or tears unsynced writes, and a crash can interrupt a write |
+| Delay | `wan`: 10 ms one way plus 10 ms per site of distance. `lan`: 0.25 ms. A satellite link adds 315 ms. Jitter adds up to 10% |
+| Loss | Per datagram |
+| Bandwidth | Per node in each direction, with a tail-drop queue of 100 ms and at least 128 KiB. Datagrams of one send arrive together, in groups of at most 100 ms |
+| Socket | A receive buffer of 8 MiB, which overflows while the process is paused or lacks CPU |
+| Publisher | One per node, on the request logic of the HTTP API. Half of its requests wait for `saved`, and are retried with `first_attempt` after a crash. The others have `queue=true`, and are followed in the outbox. It repeats its last saved request after a crash, and without pruning it publishes an overtaken update again |
+| Log reader | One per node. It follows the stored log by cursor |
+| Subscriber | The stream of the HTTP API and the checkpoint of the client library. It moves to a random node after up to 3 s or 2,048 lines, pauses for up to 10 s, and accepts a gap after a 410. Every second one ignores `ancestors`, like a released client |
+
+Nodes share these things, so that 3,000 fit on one machine:
+- A message's bytes exist once. Packets, headers and files refer to them. Only encrypted datagrams in flight are copies.
+- Log files are compressed against one dictionary of messages, message references and rosters. A read returns the bytes that were written.
+- Each distinct signature and payload is verified once, by the product's verifier. Every node is charged for it.
+
+These parts are skipped, and only `run` covers them:
+- Name resolution, address changes and attacks on the socket, such as handshake floods.
+- HTTP itself, tokens and filters. Above 300 nodes, log readers get delivery records without payloads.
+
+### Fault schedules
+
+65% of the seeds give overlapping faults. Such a seed selects 4 to 40 nodes (about 100 in 1% of the schedules), up to 20% Byzantine members with any behavior but `serve-*`, the timing
+settings, and up to eight overlapping faults. Affected nodes publish just before each fault. In 30% of the schedules, logs are
+pruned after 6 to 10 s. In half of those, each node has its own retention: 2 to 10 s, or an hour.
+
+| Kind | Faults |
+|---|---|
+| Process | Crash, pause, restart loop, power loss on some or all nodes |
+| Disk | Wipe, rollback, disk loss after publishing to a minority, clone, full disk, flipped bit |
+| Network | Partition, up to 50% loss, outage beyond retention, partition of up to 200 s that heals into an idle network |
+| Speed | A CPU of 0.0003 to 0.02 cores, links of 10 to 500 KB/s, or a disk with fsyncs of up to 3 s and 10 KB/s to 1 MB/s, while 20 to 125 messages/s are added |
+| Clock | Jumps of up to 10 days in either direction |
+| Roster | Join, key rotation with and without load, revocation at the first delivery of the member's message |
+
+In the safety phase any number of honest nodes may fail. The convergence phase ends all faults, or cold-starts only the minimum
+number of voters. The network then idles for 5.5 s, and several nodes publish again. A run ends when all nodes have
+everything, or after 15 s without a delivery; 5 s later if logs are pruned, and 60 s later outside [limit 2](../docs/oracle.md#limits).
+
+- One node per schedule loses its disk, any number of times. The thresholds allow 1% of the members, rounded up.
+- A clone has a copy of the data directory and the same address, so the two processes take turns. In the end one is destroyed, and the other restarted.
+- Time limits apply while the absent and Byzantine members are at most 20% plus 10% of all, each rounded down.
+- A node counts as offline while it is slowed, its disk is full or loss exceeds 5%. A new or rekeyed member does until its roster is applied.
+
+The other 35% of the seeds give up to five episodes of roster changes on 4 to 16 founders, under load: growth by up to half, shrinking,
+replacement, key rotation, revocation of destroyed members, and up to 20 versions in a row. An episode may include a crash, pause or partition, and a
+backlog of up to 19 MB or 1,500 messages at one sender. Two in five include a wipe, a restore or a clone, and a quarter of the schedules prune after 2 to 8 s. Equivocators may sign under version 1, with keys that are retired by then. At the end, all honest
+members must be ready and hold the same messages, with nothing pending.
+
+### Vote monitor
+
+Clients cannot see some broken rules until a rare coincidence follows. The monitor decodes each honest node's packets and log
+records, and reports a violation if the node:
+- sends a vote, a delivery report or its own original before the fsync of that record;
+- lacks a synced vote or delivery after a restart;
+- echoes two versions of a slot, a message that is not in its log, or one whose `prev` or links are missing or have other ids.
+
+A node that has searched for pruned history may vote without its `prev`, if an honest node delivers that, and echo without the links, if an honest node has checked them.
+
+A node whose sample changes under one roster, or whose log rejects its client's cursor, is a violation in every run.
+If a start prunes unread entries at the size limit, the client reads them from a copy of the disk instead.
+
+### Scripts
+
+| Call | Use |
+|---|---|
+| `add_publication`, `repeat_publication`, `cancel_publication`, `list_responses` | Direct a node's client |
+| `set_reachability` | Cut links. The oracle counts the resulting outages |
+| `set_packet_filter`, with `Action::SuspendTimeLimits` | Drop chosen packets. Without the action, the time limits still apply |
+| `Action::StealKey` | Declare that the script signs with an honest member's key |

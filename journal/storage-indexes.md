@@ -37,3 +37,41 @@ sender chooses its idempotency key hashes freely.
 
 Cold random reads took 115 to 256 µs in the other runs. They miss the 100 MB/s target for catch-up and block the engine
 thread, which is why appends go through the page cache (`storage-write-path.md`).
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/storage.md#memory) has the summary.
+
+| In memory | Size |
+|---|---|
+| The latest messages | 12 to 20 MiB |
+| The latest payloads in the outbox | Up to 16 MiB |
+| The indexes of the active segment and the two before it: 25 to 37 s of peak traffic | 4 MB each |
+| The search index of the active segment | 1 MB, or 18 MB if every message has 64 links |
+| The indexes of the last two older segments in which peers looked up many slots | 4 MB each |
+| A Bloom filter of the idempotency keys of message format 1, among the last 3 to 4 million records | 0 to 8 MiB |
+| Bloom filters of the newest 50 million [own keys](../docs/storage.md#idempotency-keys) | 1.3 bytes per key, or up to 8 in a small file |
+| The index of the current state | About 420 bytes per entry, plus a subject above 24 bytes |
+| The state of an update in the outbox, without its payload | About 400 bytes each |
+| The id, location and votes of an undelivered message | 56 bytes each, under 80 with allocator overhead |
+
+Everything else is read from disk, and never on the HTTP thread. The engine thread reads only for the node's own updates. A publish with a new key
+reads 8 KiB of each `*.keys` file that has no filter, and of at most 1.5% of the others. A start rebuilds the filters in the background.
+
+Each segment has an index by sender, content type, header timestamp, cited message, alias, subject, priority and area. A search reads about three
+pieces of it per segment, or up to 20 for an area, and then only the records that may match. Nothing of a closed segment's index stays in memory.
+
+A missing index is rebuilt from the headers, newest segment first. Until then a search scans that segment, with the same
+result.
+
+A segment closes at 128 MiB, 32,768 deliveries, 1/16 of the size limit or 1/8 of the age limit. The store keeps at most 100 files open.
+
+`cargo run --release -p nuhaven-store --example benchmark -- OPTIONS` measures the store:
+
+| `OPTIONS` | Measures |
+|---|---|
+| `--rate 2000 --batch-size 50 --skip-reads` | CPU per delivery at peak traffic |
+| `--message-count 2000000` | Restart, replay and lookups with a log of 10 GB |
+| `--message-count 10001500 --mean-payload-size 16 --batch-size 2000` | Searches in 10 million records (8 GB). `--attributes` adds those by subject, priority and area |
+| `--save-keys --message-count 3000000 --mean-payload-size 16 --batch-size 200 --max-size-mib 1024 --skip-reads` | A sender whose keys fill their share twice |
+| `--abandoned-count 1300000 --abandoned-payload-size 1000 --max-size-mib 4096 --rate 10000 --message-count 800000 --skip-reads` | Memory, sync latency and restart with 1.3 million undelivered messages |

@@ -45,3 +45,28 @@ of a sample directory. Each flip is reported and repaired, except those in a dis
 
 If a lost sector takes both copies of a small block in the middle of the newest segment, the node refuses to start.
 Emptying the directory automatically would need no operator, but could destroy the only copy of a message.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/storage.md#faults) has the summary.
+
+A payload in the outbox has a second copy in another sector before the node answers, if the update is `queued` or the node is `disconnected`. Any other is stored again when it is sent,
+and gets that copy after 2 s if nothing has been delivered since, and otherwise after 15 s.
+
+| Fault | What the node does |
+|---|---|
+| Read errors in whole files, or in both copies | Retries, and logs the file and offset. Reads and publishes answer 503 `damaged`, and streams wait. Pruning and index maintenance are postponed, so the node may exceed its size limit. Deliveries that need the read wait. If the node needs it to send its own updates, it blocks and reports `engine_stalled`. A start fails with the read error. |
+| Unreadable message of format 1 whose idempotency key is used again | Holds back that sender until the message is read, repaired or pruned, because the new one may be a copy. |
+| Both copies damaged in the newest segment, the journal, the snapshot or the archive | Refuses to start and names the file and offset. Restore a backup or empty the directory. |
+| Both copies damaged in a `*.keys` file | Stops as after a failed write, and names the file. Delete it and restart. |
+| Both copies damaged in a closed segment | Logs an error and keeps serving from the segment's table. If that is damaged too, it stops as after a failed write. |
+
+Start-up reads the metadata of the newest segment, the journal, the snapshot, the archive, two tables and the undelivered
+messages. Above 65,536 of those, it reads them one at a time, and keeps no header in memory.
+
+Three kinds of damage to the very last sync look like an unfinished write: truncation, the loss of both copies, and the
+loss of a sector of its messages. The node then continues as from a backup that is one sync old. The third applies only if
+the node crashed within 2 s of that sync, and never to an own update: a further sync follows it before it is accepted.
+If that sector is unreadable, the node refuses to start until it is readable or replaced with zeros.
+
+A disk counts as full once `space.reserve` cannot grow with the undelivered messages. A start that lacks the space to migrate the log or to rebuild an index serves reads in the same way.

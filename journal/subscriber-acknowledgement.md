@@ -22,3 +22,26 @@ The cost is a wake-up per record. Replay of 100,000 records of 1 KB into `wc -l`
 The first two runs of the sleeping variant took 1.05 s and suggested that it was free; later runs did not confirm that. The chosen one
 replays 20 times the peak rate. Output to a file, or without a checkpoint, does not wait. It is buffered, which took three runs from
 0.56 to 0.78 s to 0.53 to 0.71 s: within the noise at that size, and 91 to 121 ms against 72 to 80 ms at 10,000 records.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/cli.md#subscribe) has the summary.
+
+| Consumer | A record is taken when | If the consumer fails |
+|---|---|---|
+| `--exec COMMAND` | The command exits with status 0 | `subscribe` exits with status 1, and the next run starts with that record |
+| A pipe or a Unix stream socket | The reader has read all of it. It holds one record at a time | `subscribe` exits with status 0, and the next run starts with the first unread record |
+| A file | It is synced to disk | `subscribe` removes a partly written record and exits with status 1 |
+| A terminal | It is written. A foreground `subscribe` sets `NOFLSH`, so that Ctrl-C discards no output | `subscribe` exits with status 1 |
+
+With `--checkpoint`, output to a file is always appended. A reader can fail between reading a record and acting on it, and some, such as Node.js streams, read ahead.
+
+After a signal, the consumer has 2 s to take its current record. Then:
+
+| Consumer | What `subscribe` does |
+|---|---|
+| `--exec COMMAND` | It kills every process in the command's session, as on any other exit, and the next run starts with that record |
+| A pipe | It takes the unread record back, and the next run starts with it |
+| A socket, another user's pipe, or a partly read record | It waits until the reader has read the record or has closed its end. A second signal ends it with status 1, and the next run repeats the record |
+
+`--last` uses the first healthy node that answers, or with `--no-follow` the first one listed. While all are recovering it waits, or fails with `--no-follow`. With `accept_gap`, a subscription continues at the node with the smallest gap once every node has been tried without progress. A lost stream, a heartbeat of a node that is not `cut_off`, or a 429 or 503 of a node itself starts that round again.

@@ -27,3 +27,13 @@ every size up to 1,200, and at every 53rd size from there to 5,000. At these tim
   certain to pass an evaluation at 1e-9. The check tries both ignition sizes.
 - The prototype fails for one member. The first fix removed the double-echo allowance, and was wrong: bound 2 concedes the
   node's own vote, which is the whole threshold there. One honest node cannot disagree with another, so its safety bound is zero.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/bounds.md#search-and-arithmetic) has the summary.
+
+For a given `S`, the search takes the highest `C`, then the highest `R`, that keep the commit phase below half the stall
+limit with `h - o` voters and below `epsilon / 100` with `h - l`. For each `F` it takes the highest live `E`, and keeps the
+pair with the lowest safety bound. It bisects on `S`. Integer rounding makes feasibility slightly non-monotonic, so `S`
+can be a few above the minimum: 2,999 members get 508. The search affects only efficiency, because the result is evaluated
+with the formulas above.

@@ -77,3 +77,22 @@ Tags were only a third of a frame, so the steps were the larger gain. `bench-nod
   snapshot, but a chain can leave the announced state without an element in a frame. Unequal lists would attribute a vote to another sender.
 - A step can now take 2 bits, which would give a hostile voter four times the work per allowed byte. Dense frames are padded to a byte per step.
 - The goal of 0.55 is missed. Tags are now about half of a frame. First entries of chains are unchanged.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/protocol.md#votes-on-the-wire) has the summary.
+
+| Form | Bound if |
+|---|---|
+| The highest index of a chain, with a *tag*: a hash of the id under a key of this link | The tag matches the only version that the subscriber knows. Short tags cost a [margin](../docs/bounds.md#tags) of 5 votes. |
+| A lower index | The version there is an ancestor of one whose tag has matched in the same stream. A restart begins a new stream. |
+| An explicit id, in a forked chain or in the answer to a query | Always |
+
+An unbound vote is a *claim*. It is never counted, but 177 claims show that a message exists.
+
+| Situation | Response |
+|---|---|
+| Lost frame, or a new subscription | The subscriber asks for the changes since its last frame, and gets one *merged frame*, whose size depends only on the number of chains. |
+| Stalled chain | It queries the voters with claims for explicit ids, with a backoff until they answer, and then its whole sample. |
+| A `prev` names an unknown chain | Frames list only tips, so it asks its committee for the sender's other chains that it has missed. |
+| No traffic | It probes a few voters per second. A reply shows a lost last frame, a new roster or new evidence. |

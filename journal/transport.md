@@ -121,3 +121,99 @@ Left as they are:
 - Send buffers have no hard total. With 600 stalled peers their limits add up to 176 + 281 MiB of queues and 128 + 56 MiB of retransmit buffers.
 - A retransmit record is charged for its fragment but keeps the whole packet. That adds a few packets per stalled session.
 - Reports bypass the uplink's pacing. One gap causes up to 8.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/transport.md) has the summary.
+
+### Rejections
+
+A rejection is not authenticated, so a host on the path can forge `key_mismatch` or `wire_version`. A node sends at most 100 rejections
+per second, of 19 bytes each. One for an active member's wrong MAC has 53 bytes, with the node's roster version and public transport key.
+If that version is newer and three attempts with the listed key have failed, the member opens a session with the named key. That session carries only
+requests for rosters and their responses, which the authorities' signatures authenticate, and it closes 3 s after the last request, or when the listed key initiates a handshake.
+
+A node that is not `ready` names its version in every rejection. A member with a newer one answers with an *invitation* of 37 bytes, with its own version and key,
+and its next handshake opens such a session, even if the node does not list it. Any host can send an invitation, so only one is in effect at a time.
+A member invites only once the federation [accepts its key](../docs/roster.md#change-the-roster), or if it holds every version and the members of version 1 alone suffice for the
+growth of each. A new member therefore cannot spread a version that `apply` has refused for its growth.
+
+### Sessions
+
+| Event | Behavior |
+|---|---|
+| No response | The same initiation is repeated after 250 ms, 500 ms and then every second, while there is something to send. |
+| Both sides open at once | Both handshakes complete, and each side accepts both sessions. |
+| Replayed initiation | It gets a response, but a session is used only after its first authenticated datagram. |
+| Second process with the same key | The newest session gets the packets. When it stops answering, a handshake finds the other process. |
+| Handshake flood | A MAC under a key that only the two members can derive is checked first. Each member then gets 4 key exchanges at once and one per 3 s. Beyond that, the retry of its newest initiation may use 100 per second that all members share. Replays have a separate limit per member, but can delay a handshake by 3 s after the responder restarts. No limit depends on the IP address. |
+| Replayed datagram | Rejected by a window of about 2,000 nonces. |
+| Peer restart | The restarted node answers a datagram of an unknown session with a handshake. Both directions work two round trips after either side sends. Nothing unauthenticated closes a session. |
+| New source address | Adopted from the newest authenticated datagram, and [validated](#address-validation) before any packet goes there. |
+| Silent peer | A report request that stays unanswered for 1.5 s and a round trip starts a new handshake, while votes still use the session. Unacknowledged traffic makes such a request every 10 s. |
+| Failed address or uplink | If either side has several addresses or a DNS name, that request is made every 1.5 s. The handshake tries each pair of local and remote address, and replies leave from the address that was contacted. Failover takes about 3.3 s. |
+| Slow DNS | Each member has up to two lookups at a time. Names whose last lookup took over 1 s share 256 threads and all others another 256, so a slow name can delay others only until that is known, and only if 256 are slow at once. A result is reused for 5 s, and for as long as lookups fail. |
+
+### Address validation
+
+An IP address that the roster lists for a member is trusted. Any other source address gets a challenge every 300 ms, and the member's packets
+wait until it answers. That adds one round trip, once per address and process. It also applies to members listed by DNS name, since they control their own records.
+
+The challenge is a report request whose nonce has 24 random bits, and a wrong answer replaces it. A member that spoofs its source therefore needs about 17 million
+datagrams, by calculation, to redirect its traffic from one node. Until then, the third party gets only the reports that the member requests, a few challenges per second and one handshake per second.
+
+### Queues
+
+| Queue | Weight | Limit per peer | Repaired, and subject to the window |
+|---|---|---|---|
+| `Vote` | 32 | 256 KiB | no |
+| `Control` of up to 1,150 bytes | 32 | 1 MiB | no |
+| Larger `Control` | 2 | 2 MiB | yes |
+| `Inject` | 2 | 8 MiB | yes |
+| `Shard` | 2 | 8 MiB | yes |
+| `Push` | 2 | 8 MiB | yes |
+| `Pull` | 1 | 4 MiB | yes |
+
+The engine reads the queue sizes through `SendQueues` and keeps them short. An accepted packet is dropped only in these cases:
+
+- It exceeds its queue's limit or a [memory](../docs/transport.md#memory) limit, or its peer is revoked or has restarted.
+- It has waited 3 s and two round trips without any answer from its peer.
+- It is a `Push` or `Shard` for a peer that has already been silent for that long. A returning peer pulls what it needs.
+- It is a `Pull` that has waited 3 s when the [uplink](../docs/transport.md#uplink-rate) is found to be slow. Its peer has repeated the request by then.
+- It is a vote that has waited 1 s, so that later votes supersede it.
+
+### Loss repair
+
+Packets for one peer are packed into datagrams and fragmented as needed. Repaired packets travel in datagrams with sequence numbers, and the
+sender keeps each packet until reports have covered it.
+
+- The receiver reports a gap after 1/16 of a round trip, and again 20 ms later. On a path that reorders, it waits 1.25 times the longest such delay of the last 15 to 30 s, at most 250 ms.
+- It reports a datagram after 500 ms even without a request.
+- The sender requests a report every 100 ms or quarter window, and more often on a congested path. It repeats an unanswered request every 300 ms.
+- After 20 ms without new data it sends a probe, which exposes the loss of a burst's last datagram.
+- In a steady stream, with bursts 10 to 120 ms apart, the next burst exposes that loss. The probe then waits two more such
+  intervals, and the report request six more.
+- For 60 s after a loss on any link, a burst of 8 or more datagrams gets one XOR parity datagram per 24. That repairs
+  one loss per group without a round trip. There is no parity while the uplink has a backlog, nor for bursts with shards, sessions that congestion limits, or datagrams much larger than 1,500 bytes.
+
+### Packet size
+
+The node uses neither IP fragmentation nor ICMP. A session starts with 1,280 bytes and probes for `network.mtu` once a larger size would save a
+datagram. A setting above 1,500 is used from the start. One datagram holds a vote of 56 bytes less than the MTU, or 76 on IPv6.
+
+Each report states the largest datagram that arrived. If a larger one was sent, up to three rounds of padded probes tell loss from a size limit, and the
+session falls to the largest size that passes, at least 576 bytes. That takes about five round trips and loses no repaired packet. If a path shrinks while it carries only votes, the
+large ones are lost for up to 11 s. Larger sizes are tried again after 2 s, and then at intervals that double up to 64 s.
+
+### Memory
+
+| Buffer | Most per session | Total |
+|---|---|---|
+| Send queues | see above | 64 MiB with the retransmit buffers |
+| Retransmit | 3.6 MiB or 16,384 packets | |
+| Reassembly | 4 MiB or 1,024 packets, until the peer has sent no fragment for 9 s | 12 MiB, then two largest packets per session |
+
+Above 64 MiB of send buffers, the oldest data is dropped until 56 MiB remain. A peer within an equal share of that loses nothing; the share is 95 KiB
+beside 600 stalled peers. Above its share, a packet stays for about 2 s while the node produces 200 Mbit/s for stalled peers, and for less during a burst.
+
+Reassembly also has a hard limit. Above 16 MiB, the sessions that fill their buffers most slowly lose their partial packets.

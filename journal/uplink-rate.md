@@ -58,3 +58,20 @@ With the transport alone (`tests/transport/{slow_links,uplink_rate}.rs`, one see
 - We expected unrequested reports alone to end the gaps, since the timeout was their named cause.
 - Trains were first charged to the token bucket. That held the votes for 250 ms on a link that was as fast as its setting, and for 1 s on one that had recovered.
 - The simulator paces no node on an unlimited link, so the test's "default" holder had no pacing at all. It now has the default setting.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/transport.md#uplink-rate) has the summary.
+
+The node measures its uplink with a *train*: padding between two timing requests to each of 12 random peers, sent at once. It enlarges the train until that takes about 250 ms.
+If the uplink is slower than `network.uplink_mbit`, the node paces itself to 90% of the result, and at least 8 kB/s. `nuhaven_transport_pacing_bytes_per_second` shows the rate.
+
+| A measurement starts | Finds rates up to | Repaired packets meanwhile |
+|---|---|---|
+| After the first 16 KiB of a process | 1.7 Mbit/s | Wait for one round trip, or until the result on a slow link |
+| When 8 of the 12 peers see a queue of 400 ms twice in a row. They are asked after every 500 ms and 16 KiB. | 28 Mbit/s | Are limited to one datagram per second until the queue has drained. No session times out. |
+| Every 1 to 16 s while a measured rate holds packets back | 28 Mbit/s, above which the setting applies again | Continue |
+
+A lower rate needs 8 peers, or a majority of the other members in a small roster. A queue in the downlink has no effect. An uplink that slows down fills its queue once before it is found.
+
+Simulated with the default setting and 0.5% loss (`cargo test -p nuhaven-net uplink_rate -- --nocapture`): on full uplinks of 0.2 to 20 Mbit/s, payload is 76 to 84% of the link, and a vote takes at most 0.4 s.

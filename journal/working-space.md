@@ -29,3 +29,23 @@ One function, `is_over_limit`, prunes when the files exceed the limit, unless th
   At first they were there three times, because a quiet log also copied the payloads of saved updates: 6.75 MB for 33 of 64 KiB.
 
 Tests: `crates/nuhaven-store/tests/store/{working_space,blobs}.rs`.
+
+## Exact rules
+
+As of release 0.8.0. The [manual](../docs/storage.md#working-space) has the summary.
+
+| Contents | Size | Released |
+|---|---|---|
+| Undelivered messages and the outbox | Up to twice their size and 240 bytes of records each. A catch-up stores at most 128 MiB of messages. A pending update is stored three times. | At their delivery or removal, or up to a minute later if their file is pruned already. |
+| Records that an open stream has not read | What the first row leaves. | When the stream has read them or closes. For 5 s after a start, a catch-up counts as unread, so that clients can reconnect. |
+| An old segment that has nearly all of the history after the limit was lowered | What the first row leaves. One segment can need the file before it too. | When later segments fill a quarter of the limit. |
+
+The age limit prunes unread records too.
+
+History is pruned in the order of delivery. After a catch-up that exceeds the size limit, a quiet sender's latest update can therefore go before a busy sender's older ones.
+
+Before a pruned file is deleted, its undelivered messages are copied to the end of the log, a little with each sync. The file stays if they fill over three quarters of it, or if one of them cannot be read.
+
+While it fetches a backlog, a node asks its committee to confirm the fetched part, and delivers it. Undelivered messages lie in a *working space* of 256 MiB beside the size limit.
+Once fetched ones take a quarter of it, the node fetches only the next ones to deliver, and it stops receiving pushes once later messages take an eighth.
+Of pruned history beyond that quarter it first pulls only the headers, which lead to a confirmed id.

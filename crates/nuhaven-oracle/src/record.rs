@@ -1,4 +1,4 @@
-//! Reads a schedule and a history from a directory of JSON Lines files. docs/oracle.md describes the format.
+//! Reads a schedule and a history from a directory of JSON Lines files. tools/promise-check/README.md has the format.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;

@@ -1,4 +1,4 @@
-"""Writes the record that nuhaven-oracle judges. docs/oracle.md describes the format. Times are Unix seconds."""
+"""Writes the record that nuhaven-oracle judges. ../README.md describes the format. Times are Unix seconds."""
 
 import json
 import threading
