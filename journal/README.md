@@ -1,29 +1,36 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their measurements, and what failed. Figures belong to the commit
-that an entry names. [The manual](../README.md#documentation) describes the present product.
+Read an entry to learn why Nuhaven works as it does: the problem, the options with their measurements, and what failed. Figures belong to the commit that an entry names.
+[The manual](../README.md#documentation) describes the present product, and links to an entry's "Exact rules" for rare cases.
 
-## Current decisions
+## The main design decisions
+
+| Question | Decision | Entry |
+|---|---|---|
+| How does an update keep one id through disk losses and roster changes? | It is signed once, carried into new slots, and each start runs a fence | [one-id](one-id.md) |
+| How do payloads pass members that drop them? | Erasure-coded stripes instead of relay trees | [coded-stripes](coded-stripes.md) |
+| How can a node afford 512 voters? | A vote is an index per chain, bound to an id by a per-link tag | [tip-binding](tip-binding.md) |
+| Who waits during a flood? | The sender furthest above its reserved rate | [reserved-rates](reserved-rates.md) |
+| What does a slow node do? | It follows its peers' deliveries instead of voting | [overload](overload.md) |
+| When is history given up? | After one deadline, as an explicit gap | [gap-deadline](gap-deadline.md) |
+| Why not QUIC? | One Noise transport over UDP has fewer packets and a shorter tail | [transport](transport.md) |
+| How does a client change nodes? | With a checkpoint that is valid everywhere | [client-failover](client-failover.md) |
+| How does "closed until further notice" outlive pruning? | The latest update of each subject has its own files and limits | [current-state](current-state.md) |
+| How are the promises checked? | By one oracle without exemptions | [oracle](oracle.md) |
+| Where does the time go at scale? | Measured by stage, at full size and in a scale model | [time-table](time-table.md) |
+
+## Further decisions
 
 ### Protocol
 
 | Entry | Subject |
 |---|---|
-| [one-id](one-id.md) | One id per update: carriers and the fence |
 | [recorded-updates](recorded-updates.md) | Receivers compare one index per chain |
 | [one-id-review](one-id-review.md) | An independent attack on that argument and its code |
-| [gap-deadline](gap-deadline.md) | One deadline for pruned history |
-| [coded-stripes](coded-stripes.md) | Erasure-coded stripes instead of relay trees, and their fair queue |
-| [reserved-rates](reserved-rates.md) | Reserved rates, and the fair order that uses them |
-| [overload](overload.md) | The following mode and flow control under overload |
 | [engine-components](engine-components.md) | Components instead of controllers, and the fair order |
 | [scale-model](scale-model.md) | Holes, queries and the send window under attack on real hosts |
-| [time-table](time-table.md) | Where the time goes at full size and in the scale model |
-| [tip-binding](tip-binding.md) | Binding votes to ids with per-link tags instead of group hashes |
 | [vote-tag-bounds](vote-tag-bounds.md) | The margin that short tags cost |
 | [threshold-search](threshold-search.md) | Computing the thresholds at every start |
-| [dissemination](dissemination.md) | The relay trees of releases up to 0.7.0 |
-| [dissemination-erasure-coding](dissemination-erasure-coding.md) | An earlier rejection of erasure coding, which [coded-stripes](coded-stripes.md) reverses |
 | [signature-verification](signature-verification.md) | The vectorized batch verifier |
 | [slow-disks](slow-disks.md) | A lookup thread for old history |
 | [lagging-versions](lagging-versions.md) | Memory of undecided versions |
@@ -37,7 +44,6 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 
 | Entry | Subject |
 |---|---|
-| [transport](transport.md) | One Noise transport over UDP |
 | [congestion-control](congestion-control.md) | Sharing a link with TCP |
 | [uplink-rate](uplink-rate.md) | Finding a slow uplink without a setting |
 | [transport-paths](transport-paths.md) | Routes, packet sizes and name lookups |
@@ -48,7 +54,6 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [key-horizon](key-horizon.md) | Keys expire early, and the node knows since when it has them all |
 | [storage-write-path](storage-write-path.md) | CPU time per write |
 | [attributes](attributes.md) | Signed attributes, their index, and the order of urgent updates |
-| [current-state](current-state.md) | The latest update of each subject: its files, limits and fetch |
 | [storage-indexes](storage-indexes.md) | Indexes whose memory does not grow with history |
 | [storage-recovery](storage-recovery.md) | Telling a torn write from damage |
 | [storage-sectors](storage-sectors.md) | Log format 2: sectors, clocks and full disks |
@@ -66,8 +71,8 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [checkpoint-marks](checkpoint-marks.md) | Checkpoints compare `origin_seq`, and a mark replaces old entries |
 | [subscriber-reports-gaps](subscriber-reports-gaps.md) | Why subscribers search no other node |
 | [deployment-faults](deployment-faults.md) | Defaults, reloads and limits outside the engine |
-| [client-failover](client-failover.md) | Checkpoints |
 | [subscriber-acknowledgement](subscriber-acknowledgement.md) | When a record counts as seen |
+| [cap-and-geojson](cap-and-geojson.md) | Where documents are parsed, and the subject of a revised alert |
 | [receipts](receipts.md) | Asking every member on demand |
 | [batches](batches.md) | Ordered bulk publishing, and the Python package |
 | [confirmations](confirmations.md) | Reading from several nodes without trusting one |
@@ -78,7 +83,6 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 
 | Entry | Subject |
 |---|---|
-| [oracle](oracle.md) | One checker without exemptions |
 | [one-id-integration](one-id-integration.md) | A carrier that left before its original was durable, and a reserve that displaced history |
 | [attacks-on-carriers-and-fences](attacks-on-carriers-and-fences.md) | Attacks on the one-id rules |
 | [simulation](simulation.md) | Deterministic simulation |
@@ -99,7 +103,19 @@ M for gaps and stalls, N for the node and its tools, Q for subscribers and the A
 For the earlier fixes, [cost-of-fixes](cost-of-fixes.md) measures them together, and [changed-tests](changed-tests.md) judges the tests that they changed.
 [limits-and-contradictions](limits-and-contradictions.md) goes through the limits of release 0.2.0 that were weaker than its promises.
 
-## Signing again
+## Replaced designs
+
+### Relay trees
+
+Releases up to 0.7.0 spread payloads down trees.
+
+| Entry | Subject |
+|---|---|
+| [dissemination](dissemination.md) | The relay trees of releases up to 0.7.0 |
+| [dissemination-erasure-coding](dissemination-erasure-coding.md) | An earlier rejection of erasure coding, which [coded-stripes](coded-stripes.md) reverses |
+| [performance-trees](performance-trees.md) | The figures of the relay trees, up to 0.7.0 |
+
+### Signing again
 
 These entries describe releases up to 0.6.0, which signed an update again after a fault. [one-id](one-id.md) has replaced their mechanisms.
 
@@ -113,14 +129,13 @@ These entries describe releases up to 0.6.0, which signed an update again after 
 | [promise-check](promise-check.md) | An independent check of the promises |
 | [promise-check-retention](promise-check-retention.md) | The same under retention and roster changes |
 
-## The first engine
+### The first engine
 
 These entries describe the engine up to commit 15639e2, which voted per message. Their mechanisms have been replaced, and their failures
 are the reasons for the present design.
 
 | Entry | Subject |
 |---|---|
-| [performance-trees](performance-trees.md) | The figures of the relay trees, up to 0.7.0 |
 | [performance-0.1.0](performance-0.1.0.md) | The figures of the first release |
 | [baseline](baseline.md) | The first working system |
 | [benchmarks](benchmarks.md) | Benchmarks on one machine |
@@ -133,6 +148,5 @@ are the reasons for the present design.
 | [pulls-and-catch-up](pulls-and-catch-up.md), [catch-up](catch-up.md), [catch-up-cpu](catch-up-cpu.md), [backlog-fetch](backlog-fetch.md) | Fetching a backlog |
 | [fair-budget](fair-budget.md), [send-window](send-window.md) | Sharing the budget, and senders' backlogs |
 | [relay-load](relay-load.md), [full-uplinks](full-uplinks.md) | Saturated relays and uplinks |
-| [cap-and-geojson](cap-and-geojson.md) | Where documents are parsed, and the subject of a revised alert |
 | [memory-bounds](memory-bounds.md) | Memory that peers can cause |
 | [totality-tail](totality-tail.md) | The slowest deliveries |
