@@ -10,6 +10,14 @@ use crate::types::{MemberId, MessageId, Slot};
 /// The number of senders by which the capacity of a [`Frontier`] grows.
 const CAPACITY_STEP: usize = 128;
 
+/// The indexes `first_index..=last.index()` of one incarnation, which this node will never deliver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub first_index: u32,
+    pub last: Slot,
+    pub last_id: Option<MessageId>,
+}
+
 /// The delivered prefix of one incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chain {
@@ -64,12 +72,6 @@ impl Frontier {
         {
             chains[index].is_tip = false;
         }
-    }
-
-    /// Returns true if the delivered `slot` is in its sender's latest chain, or is known to be an ancestor of it.
-    pub fn precedes_latest_chain(&self, slot: Slot) -> bool {
-        let earlier = self.get_chains(slot.sender).iter().rev().skip(1);
-        earlier.take_while(|chain| chain.last >= slot).all(|chain| !chain.is_tip)
     }
 
     fn insert_chain(&mut self, chain: Chain) {

@@ -3,6 +3,7 @@
 //! The daemon and the simulator drive the same [`engine::Engine`]. Time, randomness, storage and signature
 //! verification are inputs. The engine only routes between the private components; its documentation lists them.
 
+mod arrival;
 mod broadcast;
 pub mod config;
 mod cpu_features;
@@ -30,6 +31,7 @@ mod stability;
 mod stage_log;
 pub mod storage;
 mod sync;
+mod tag;
 #[cfg(test)]
 mod test_support;
 pub mod types;
@@ -39,4 +41,4 @@ pub mod wire;
 
 pub use relay::{code, topology, unit};
 
-pub use publisher::MAX_OUTBOX_MESSAGES;
+pub use config::MAX_OUTBOX_MESSAGES;

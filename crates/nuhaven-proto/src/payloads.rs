@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::arrival::Arrival;
 use crate::member_table::MemberTable;
 use crate::message::{Header, Message};
 use crate::relay::CheckedOffer;
@@ -12,18 +13,6 @@ use crate::verify::{SignedId, Verifier};
 /// Honest members relay only what they have verified.
 const FORGERY_BAN: Duration = Duration::from_secs(300);
 const MAX_BATCH_SIZE: usize = 512;
-
-pub struct Arrival {
-    pub peer: MemberId,
-    /// [`Class::Shard`] if it was decoded, which includes the check of its payload.
-    pub class: Class,
-    /// The member that is banned if it is invalid.
-    pub culprit: Option<MemberId>,
-    pub signing_key: [u8; 32],
-    /// The key that signs the original, which a carrier may have under an older roster version.
-    pub origin_key: [u8; 32],
-    pub message: Message,
-}
 
 pub struct OfferArrival {
     pub peer: MemberId,

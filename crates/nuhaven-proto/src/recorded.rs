@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::frontier::Frontier;
+use crate::frontier::Gap;
 use crate::member_table::MemberTable;
 use crate::message::Header;
-use crate::storage::Gap;
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
 /// The recorded prefix of one chain of originals.

@@ -8,8 +8,8 @@ use crate::keys::NodeKey;
 use crate::member_table::MemberTable;
 use crate::params::{FollowerParameters, Thresholds, compute_old_slot_thresholds};
 use crate::roster::Roster;
+use crate::tag::TagSize;
 use crate::types::MemberId;
-use crate::wire::TagSize;
 
 /// The `sample_size` active members with the lowest keyed hash. No peer has any input.
 #[derive(Clone, Debug)]

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::frontier::Frontier;
+pub use crate::frontier::Gap;
 use crate::message::{Evidence, Header, MAX_COPY_OFFSET_MICROS, Message, RequestDigest, UpdateDigest};
 use crate::recorded::RecordedUpdates;
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
@@ -468,14 +469,6 @@ impl From<DeliveryNotes> for StoredNotes {
         let key_use = key_use.or(notes.is_possible_duplicate.then_some(StoredKeyUse::PossibleDuplicate));
         Self { delivered_at_micros, is_late, key_use: key_use.unwrap_or(StoredKeyUse::First), unverified_links }
     }
-}
-
-/// The indexes `first_index..=last.index()` of one incarnation, which this node will never deliver.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gap {
-    pub first_index: u32,
-    pub last: Slot,
-    pub last_id: Option<MessageId>,
 }
 
 /// The state that the log holds at start-up. All of it is durable.

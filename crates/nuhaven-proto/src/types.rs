@@ -5,6 +5,9 @@ use std::{fmt, str::FromStr, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// Revoked members count too. A frontier query lists every sender in one packet, which sets this limit.
+pub const MAX_MEMBER_COUNT: usize = 5_000;
+
 /// Stable member id: the member's index in every roster that contains it. Ids are never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MemberId(pub u16);

@@ -26,10 +26,6 @@ impl Filter {
         *self == Self::default()
     }
 
-    pub fn has_time_range(&self) -> bool {
-        self.since_micros.is_some() || self.until_micros.is_some()
-    }
-
     /// Returns whether an update can replace a matching entry of the current state without matching, apart from its time.
     pub fn can_lose_entries(&self) -> bool {
         let AttributeFilter { min_priority, bbox, near, .. } = self.attributes;

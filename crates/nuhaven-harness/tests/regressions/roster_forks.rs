@@ -83,7 +83,7 @@ fn node_of_the_discarded_branch_delivers_from_the_peers_that_it_took_for_forgers
     let draft = Draft { federation: header.federation(), slot: header.slot(), ..Draft::default() };
     let other = draft.sign(&create_minority_key()).unwrap();
     run.apply_operations(&[Heal], &[]);
-    // A node verifies evidence from any peer, and a push only from its parents.
+    // A node verifies evidence from any peer, and a shard only from its partners.
     (1..ROTATED).for_each(|peer| send_evidence(&mut run, peer, FORKED, [&header, other.header()]));
     run.run_for(TOTALITY_MS);
     assert_eq!(count_invalid_signatures(&mut run, FORKED), 8, "precondition: it has banned each peer");

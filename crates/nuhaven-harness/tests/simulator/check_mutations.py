@@ -97,7 +97,7 @@ MUTATIONS = [
     ),
     Mutation(
         "no id binding",
-        "wire/tag.rs",
+        "tag.rs",
         "id.0.as_chunks().0",
         "&[[0; 8]; 4][..]",
         "simulator::rules::votes_count_only_for_the_id_that_they_are_bound_to",

@@ -7,29 +7,10 @@ use super::chain::Version;
 use crate::history::History;
 use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
+use crate::votes::{Announcement, Branch};
 use crate::wire::MAX_ANSWER_VOTES;
 
 pub(super) const MAX_INACTIVE_FORKED_CHAINS: usize = 1024;
-
-/// Votes that all lie on the branch that ends at `tip`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Branch {
-    pub tip: MessageRef,
-    /// In the order of [`Votes::KINDS`].
-    pub ends: [u32; 4],
-}
-
-/// The present state of one chain.
-#[derive(Clone, Debug, Default)]
-pub struct Announcement {
-    pub chain: Slot,
-    pub delivered: Option<Branch>,
-    /// Extends every earlier branch of this chain, unless `restarts_stream` is set.
-    pub branch: Option<Branch>,
-    pub explicit: Vec<(MessageRef, Votes)>,
-    /// This node no longer knows which branch it was on: a gap has replaced its votes, or it has forgotten a fork.
-    pub restarts_stream: bool,
-}
 
 impl Broadcast {
     pub fn mark_unannounced(&mut self, chain: Slot) {

@@ -17,6 +17,7 @@ use crate::prefetch::prefetch_value;
 use crate::sample::Samples;
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use crate::votes::Ballot;
+pub use crate::votes::Ends;
 
 #[derive(Default)]
 pub struct Version {
@@ -64,29 +65,6 @@ impl Details {
 impl Version {
     pub fn is_stored(&self) -> bool {
         self.stored_size > 0
-    }
-}
-
-/// Each is one more than an index that an honest node has reached.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Ends {
-    /// By any vote.
-    pub voted: u32,
-    pub committed: u32,
-    pub delivered: u32,
-}
-
-impl Ends {
-    pub fn from_delivered(end: u32) -> Self {
-        Self { voted: end, committed: end, delivered: end }
-    }
-
-    pub fn max(self, other: Self) -> Self {
-        Self {
-            voted: self.voted.max(other.voted),
-            committed: self.committed.max(other.committed),
-            delivered: self.delivered.max(other.delivered),
-        }
     }
 }
 

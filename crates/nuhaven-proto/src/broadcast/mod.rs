@@ -48,7 +48,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use admission::Admission;
-pub use announcement::{Announcement, Branch};
 use backlog_size::BacklogSize;
 use carriers::CarrierIndex;
 pub use chain::Ends;

@@ -137,7 +137,7 @@ impl OwnUsage {
         }
         let last_seq = store.read_usage(header.slot().sender, 0, &[]).last_seq;
         while self.unapplied.front().is_some_and(|first| first.origin_slot().seq <= last_seq)
-            || self.unapplied.len() >= crate::MAX_OUTBOX_MESSAGES
+            || self.unapplied.len() >= crate::config::MAX_OUTBOX_MESSAGES
         {
             self.unapplied.pop_front();
         }

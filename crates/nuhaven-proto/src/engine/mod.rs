@@ -51,7 +51,7 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
-use crate::broadcast::{Announcement, Broadcast};
+use crate::broadcast::Broadcast;
 use crate::config::Limits;
 use crate::durability::Durability;
 use crate::fence::{Acceptor, Proposer};
@@ -71,7 +71,7 @@ use crate::storage::{Record, Recovered, Storage};
 use crate::sync::{Following, Liveness, Recovery, RosterConfirmation, TransitDelays};
 use crate::types::{Class, MemberId, Now, SendQueues, Transmit};
 use crate::verify::Verifier;
-use crate::votes::{Announcer, Binder, Subscriptions};
+use crate::votes::{Announcement, Announcer, Binder, Subscriptions};
 use crate::wire::{FrameRequest, Packet};
 
 /// Timeouts are checked at this interval while anything is in progress.

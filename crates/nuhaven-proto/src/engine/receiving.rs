@@ -3,10 +3,11 @@
 use bytes::Bytes;
 
 use super::Engine;
+use crate::arrival::Arrival;
 use crate::broadcast::Admission;
 use crate::flow::{Allowances, Share};
 use crate::message::{Header, Message};
-use crate::payloads::{Arrival, HeaderArrival};
+use crate::payloads::HeaderArrival;
 use crate::repair::Extent;
 use crate::roster::Quota;
 use crate::storage::Record;

@@ -3,7 +3,7 @@
 use super::bounds::{Bounds, unpack_thresholds};
 use super::probability::{LOG_ZERO, add_logs};
 use super::{DEFAULT_EPSILON, FaultModel, ParamsError, Thresholds};
-use crate::roster::MAX_MEMBER_COUNT;
+use crate::types::MAX_MEMBER_COUNT;
 use crate::types::Seq;
 
 /// Returns the thresholds that apply, in a sample of the `current` roster, to a slot of the `old` one. Each argument is

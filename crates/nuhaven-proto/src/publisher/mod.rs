@@ -52,7 +52,6 @@ use crate::stability::Stability;
 use crate::storage::{Gap, Record, Recovered};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
 
-pub const MAX_OUTBOX_MESSAGES: usize = 16_384;
 const MAX_OUTBOX_BYTES: usize = 128 << 20;
 /// No backlog refuses an urgent update while the urgent ones take less than this fraction of both limits.
 const URGENT_RESERVE_DIVISOR: usize = 16;

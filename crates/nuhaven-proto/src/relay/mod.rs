@@ -30,12 +30,12 @@ use partners::{PAUSE_TIME, Partners, Uplink};
 use topology::Topology;
 use unit::{Description, Unit};
 
+use crate::arrival::Arrival;
 use crate::config::Limits;
 use crate::flow::{Bucket, FairQueue, Outlet, Rate, Share, Timer};
 use crate::keys::NodeKey;
 use crate::member_table::MemberTable;
 use crate::message::Message;
-use crate::payloads::Arrival;
 use crate::roster::Roster;
 use crate::types::{Class, FederationId, MemberId, SendQueues, Slot, Transmit};
 use crate::wire::{Descriptor, MAX_STRIPE_COUNT, MIN_DATA_SHARD_COUNT, Offer, ShardEntries, ShardEntry, UnitKey};

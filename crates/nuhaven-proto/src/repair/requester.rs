@@ -10,13 +10,13 @@ use crate::broadcast::Certainty;
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
 use crate::message::{Header, MAX_MESSAGE_SIZE};
-use crate::topology::mix;
+use crate::relay::topology::mix;
 use crate::types::{MemberId, SendQueues, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
 
 /// How long a push may still take, by [`Certainty`].
 const PUSH_DELAYS: [Duration; 3] = [Duration::from_millis(300), Duration::from_millis(60), Duration::ZERO];
-/// While the pushes of most parents arrive after their votes, this node's own link or CPU is the bottleneck, and a
+/// While the pushes of most partners arrive after their votes, this node's own link or CPU is the bottleneck, and a
 /// pull would bring a second copy through it. Pulls then wait this much longer, for as long as such pushes arrive.
 const QUEUED_PUSH_DELAY: Duration = Duration::from_millis(700);
 const LATE_SHARE_GAIN: f64 = 1.0 / 4.0;
@@ -116,7 +116,7 @@ pub struct Requester {
     open_holes: Vec<Slot>,
     failed_holes: MemberTable<Bucket>,
     window: PullWindow,
-    /// The time of the last push from each parent, and the share of its pushes that are late. It can replay any number.
+    /// The time of the last push from each partner, and the share of its pushes that are late. It can replay any number.
     pushers: BTreeMap<MemberId, (Duration, f64)>,
     are_most_pushers_late: bool,
     pushed_at: Duration,

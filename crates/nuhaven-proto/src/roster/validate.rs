@@ -8,9 +8,8 @@ use foldhash::{HashMap, HashMapExt};
 use super::{Authority, Budget, Member, Quota, Reservations, Roster, RosterError};
 use crate::message::MAX_MESSAGE_SIZE;
 use crate::params;
+pub use crate::types::MAX_MEMBER_COUNT;
 
-/// Revoked members count too. A frontier query lists every sender in one packet, which sets this limit.
-pub const MAX_MEMBER_COUNT: usize = 5_000;
 pub const MAX_NAME_SIZE: usize = 200;
 pub const MAX_ADDRESS_COUNT: usize = 4;
 pub const MAX_BURST_MESSAGES: u32 = 16_384;

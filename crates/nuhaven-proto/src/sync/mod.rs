@@ -24,7 +24,7 @@ pub enum Mode {
     /// Casts no vote, and signs nothing until it has its own messages.
     Recovering,
     Voting,
-    /// Sends and counts no vote frames, has no children, and decides from its committee's delivery reports.
+    /// Sends and counts no vote frames, and decides from its committee's delivery reports.
     Following,
     /// Too few voters answer. It still votes, and signs into its outbox.
     Disconnected,

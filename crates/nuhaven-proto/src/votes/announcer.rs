@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::broadcast::{Announcement, Branch};
 use crate::durability::Durable;
 use crate::member_table::MemberTable;
 use crate::prefetch::prefetch_value;
 use crate::topology::mix;
 use crate::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
+use crate::votes::{Announcement, Branch};
 use crate::wire::{ChainVotes, Frame, FrameRequest, MAX_FRAME_PARTS, MergedFrame, Packet};
 use crate::wire::{PendingSenders, Step, StreamKind, StreamPosition, TagKey};
 

@@ -20,12 +20,12 @@ use super::claims::{ChainClaims, Claim, ClaimUsage};
 use super::tip_table::SlotKey;
 use super::tips::Tips;
 use super::vote_table::{SlotState, VoteTable};
-use crate::broadcast::Ends;
 use crate::cpu_features::run_with_cpu_features;
 use crate::member_table::MemberTable;
 use crate::prefetch::{PREFETCH_BATCH_SIZE, prefetch_line};
 use crate::sample::{Samples, Voter};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
+use crate::votes::Ends;
 use crate::wire::{Step, TagKey};
 
 /// Applies separately to the ids that a voter has only echoed, and to those with a later vote.

@@ -3,9 +3,9 @@
 use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
 
-use crate::broadcast::Ends;
 use crate::sample::{Samples, Voter};
 use crate::types::{MemberId, Slot, Votes};
+use crate::votes::Ends;
 
 /// A chain with more claims gets an index by voter.
 const MAX_UNINDEXED_CLAIMS: usize = 12;

@@ -2,6 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `announcement` | The votes in one chain |
 //! | `announcer` | Encodes this node's durable votes as frames for its subscribers |
 //! | `subscriptions` | Keeps each voter's frames in sequence, and requests what is lost |
 //! | `tips`, `tip_table` | Resolves the steps of a frame to slots |
@@ -9,6 +10,7 @@
 //! | `vote_table`, `claims` | The votes of one pass by slot, and those that cannot be bound yet |
 //! | `step_cache`, `ballot` | Finds a step in the vote table; carries bound votes to the tallies |
 
+mod announcement;
 mod announcer;
 mod ballot;
 mod binder;
@@ -21,6 +23,7 @@ mod tip_table;
 mod tips;
 mod vote_table;
 
+pub use announcement::{Announcement, Branch, Ends};
 pub use announcer::Announcer;
 pub use ballot::Ballot;
 pub use binder::{Binder, BoundBallot, BoundVotes, Located, VersionTable};

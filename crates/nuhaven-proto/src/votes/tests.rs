@@ -3,13 +3,13 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{Announcer, Binder, FrameResult, Subscriptions, VersionTable};
-use crate::broadcast::{Announcement, Branch};
 use crate::config::Limits;
 use crate::durability::Durable;
 use crate::message::Header;
 use crate::sample::Voter;
 use crate::test_support::{TestNode, create_chain, create_limits, create_slot};
 use crate::types::{MemberId, MessageRef, Votes};
+use crate::votes::{Announcement, Branch};
 use crate::wire::{Frame, FrameRequest, MergedFrame, Packet, StreamKind, StreamPosition, TagSize};
 
 /// Member 0 and the voters that it subscribes to, which all cast the same votes.

@@ -8,7 +8,6 @@ mod bits;
 mod frame;
 mod shards;
 mod steps;
-mod tag;
 
 use bytes::Bytes;
 pub use frame::{ChainVotes, Frame, StreamKind, StreamPosition};
@@ -18,11 +17,11 @@ pub use shards::{
     Offer, ShardEntries, ShardEntry, ShardPackets, UnitKey,
 };
 pub use steps::{PendingSenders, Step};
-pub use tag::{TagKey, TagSeed, TagSize};
 
 pub use crate::fence::{FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, SignedRequest};
 pub use crate::receipts::ReceiptPacket;
 use crate::roster::{RosterDigest, RosterPacket};
+pub use crate::tag::{TagKey, TagSeed, TagSize};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 
 pub const MAX_PULL_TARGETS: usize = 256;

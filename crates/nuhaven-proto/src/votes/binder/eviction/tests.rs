@@ -1,10 +1,10 @@
 use std::ops::Range;
 
 use super::*;
-use crate::broadcast::Ends;
 use crate::sample::Voter;
 use crate::test_support::{TestNode, create_chain, create_slot};
 use crate::types::{MessageId, Votes};
+use crate::votes::Ends;
 use crate::wire::{TagKey, TagSize};
 
 const HOSTILE_VOTER_COUNT: usize = 102;
