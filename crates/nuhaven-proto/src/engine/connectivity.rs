@@ -48,7 +48,9 @@ impl Engine {
             return;
         }
         // A member votes only after a quorum has answered it.
-        self.is_key_known |= reply.is_voting;
+        if reply.is_voting {
+            self.key_acceptance.record_acceptance();
+        }
         let Some(has_returned) = self.liveness.record_reply(received_at, peer, reply.nonce, reply.is_voting) else {
             return;
         };
@@ -92,8 +94,9 @@ impl Engine {
                 "connectivity changed"
             );
         }
-        *(if self.state() == NodeState::Ready { &mut self.timers.ready_at } else { &mut self.timers.degraded_at }) =
-            now;
+        if self.state() == NodeState::Ready {
+            self.timers.ready_at = now;
+        }
         let (members, nonce) =
             self.liveness.poll_probes(now, self.member_id, self.broadcast.samples(), self.following.is_following());
         let (roster, stream) = (self.get_roster_summary(), self.announcer.stream());
@@ -110,7 +113,6 @@ impl Engine {
 
     /// Restarts the timeouts that a partition or a pause has distorted.
     pub(super) fn handle_outage_end(&mut self) {
-        self.timers.degraded_at = self.now.monotonic;
         self.relay.injector.expire_all();
         self.subscriptions.reset_timeouts();
         self.requester.reset();
@@ -199,38 +201,21 @@ impl Engine {
         let (Some(mut recovery), broadcast) = (self.recovery.take(), &self.broadcast) else { return };
         let is_pending = |target| is_delivery_awaited(broadcast, &self.queries, self.member_id, target);
         let has_quorum = answer_count >= broadcast.samples().current().thresholds.commit_threshold;
-        let mut is_complete = recovery.poll_targets(
-            now,
-            has_quorum,
-            has_stragglers,
-            || broadcast.list_delivered_elsewhere().collect(),
-            is_pending,
-        );
-        let pending = Vec::from_iter(recovery.targets().iter().copied().filter(|&target| is_pending(target)));
+        let list_targets = || broadcast.list_delivered_elsewhere().collect();
+        recovery.update_targets(now, has_quorum, has_stragglers, list_targets, is_pending);
         let awaiting = self.find_chains_awaiting_pruned();
-        if !recovery.may_vote
-            && !pending.is_empty()
-            && pending.iter().all(|target| awaiting.contains(&target.chain()))
-            && self.poll_hints(&mut recovery, false, BTreeMap::new())
-        {
-            recovery.may_vote = true;
+        if recovery.needs_voting_round(&awaiting) && self.poll_hints(&mut recovery, HintRound::Voting) {
             self.broadcast.mark_all_changed();
         }
-        if !recovery.may_sign && !pending.is_empty() && self.has_own_deliveries() {
-            let hints = self.list_hints(|_, sender| sender == self.member_id);
-            recovery.may_sign = self.poll_hint_round(&mut recovery.own_hints, hints);
+        if recovery.needs_signing_round() && self.has_own_deliveries() {
+            self.poll_hints(&mut recovery, HintRound::Signing);
         }
-        let unrecovered = pending.iter().filter(|_| recovery.may_vote).chain(&awaiting);
+        let unrecovered = recovery.get_bypassed_targets().iter().chain(&awaiting);
         self.broadcast.set_unrecovered_senders(unrecovered.map(|slot| slot.sender).collect());
-        recovery.final_batch = recovery.final_batch.filter(|_| is_complete);
-        if is_complete && recovery.final_batch.is_none() {
-            let hints = self.list_hints(|_, _| true);
-            if self.poll_hints(&mut recovery, true, hints) {
-                recovery.final_batch = Some(self.durability.log().request_sync());
-            }
+        if recovery.poll_needs_final_round() && self.poll_hints(&mut recovery, HintRound::Final) {
+            recovery.set_final_batch(self.durability.log().request_sync());
         }
-        is_complete &= recovery.final_batch.is_some_and(|batch| batch <= self.durability.last_durable());
-        if !is_complete {
+        if !recovery.is_complete(self.durability.last_durable()) {
             self.recovery = Some(recovery);
             return;
         }
@@ -246,28 +231,27 @@ impl Engine {
         if self.searches.is_idle() { BTreeSet::new() } else { self.broadcast.find_chains_awaiting_pruned() }
     }
 
-    /// Pulls `hints` and the versions that single members vote for. Returns true when phase 3 of `recovery` is complete.
-    fn poll_hints(
-        &mut self,
-        recovery: &mut Recovery,
-        are_targets_delivered: bool,
-        mut hints: BTreeMap<MemberId, Vec<Slot>>,
-    ) -> bool {
-        recovery.start_hints(are_targets_delivered);
-        let claimed_tips = recovery.claimed_tips.get_or_insert_with(|| self.list_claimed_tips());
-        self.add_vote_hints(claimed_tips, &mut hints);
-        recovery.final_batch.is_some() || self.poll_hint_round(&mut recovery.hints, hints)
-    }
-
-    /// Pulls the `hints` that are due. Returns true when `round` is complete.
-    fn poll_hint_round(&mut self, round: &mut HintRound, hints: BTreeMap<MemberId, Vec<Slot>>) -> bool {
+    /// Pulls what single members have delivered or vote for, as far as `round` needs it. Returns true when it is complete.
+    fn poll_hints(&mut self, recovery: &mut Recovery, round: HintRound) -> bool {
+        let mut hints = match round {
+            HintRound::Voting => BTreeMap::new(),
+            HintRound::Signing => self.list_hints(|_, sender| sender == self.member_id),
+            HintRound::Final => self.list_hints(|_, _| true),
+        };
+        if round != HintRound::Signing {
+            let claimed_tips = recovery.get_claimed_tips(round, || self.list_claimed_tips());
+            self.add_vote_hints(claimed_tips, &mut hints);
+        }
         let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;
-        round.poll_hints(self.now.monotonic, response_time, hints).map(|hints| self.pull_hints(hints)).is_none()
+        recovery
+            .poll_hints(self.now.monotonic, response_time, round, hints)
+            .map(|hints| self.pull_hints(hints))
+            .is_none()
     }
 
     /// Returns whether this node has recovered as far as its own fence needs.
     pub(super) fn may_sign(&self) -> bool {
-        self.recovery.as_ref().is_none_or(|recovery| recovery.may_sign)
+        self.recovery.as_ref().is_none_or(Recovery::may_sign)
     }
 
     /// Returns whether this node has delivered the own messages that an honest member has reported.

@@ -10,16 +10,11 @@ use super::Engine;
 use crate::history::LogHistory;
 use crate::message::{Evidence, Header};
 use crate::storage::{Purpose, Record};
-use crate::sync::Liveness;
 use crate::types::{MemberId, Seq, Slot};
 use crate::wire::Packet;
 
 const GOSSIP_FANOUT: usize = 10;
 const MAX_EVIDENCE_PER_REQUEST: usize = 32;
-const MAX_CONFLICTING_HEADERS: usize = 64;
-
-/// An unverified header for an occupied slot, and the peer that sent it.
-pub type ConflictingHeader = (MemberId, Header);
 
 fn create_packet(evidence: &Evidence) -> Packet {
     Packet::Evidence(evidence.first.bytes().clone(), evidence.second.bytes().clone())
@@ -43,15 +38,14 @@ impl Engine {
         let history = &mut LogHistory::new(self.durability.log(), &mut self.lookups, Purpose::Query);
         match self.broadcast.poll_other_header(peer, header.reference(), history) {
             Poll::Ready(Some(other)) if self.verify_header(peer, header) => self.add_evidence(&other, header),
-            Poll::Pending if self.conflicting_headers.len() < MAX_CONFLICTING_HEADERS => {
-                self.conflicting_headers.push((peer, header.to_detached()))
-            }
+            Poll::Pending => self.evidence_exchange.defer_header(peer, header),
             _ => {}
         }
     }
 
     pub(super) fn check_conflicting_headers(&mut self) {
-        std::mem::take(&mut self.conflicting_headers)
+        self.evidence_exchange
+            .take_deferred_headers()
             .iter()
             .for_each(|(peer, header)| self.add_conflicting_header(*peer, header));
     }
@@ -81,9 +75,7 @@ impl Engine {
 
     pub(super) fn compare_evidence(&mut self, peer: MemberId, digest: u64) {
         let evidence = self.broadcast.evidence();
-        if digest != evidence.digest()
-            && self.timers.evidence_request.try_fire(self.now.monotonic, Liveness::PROBE_INTERVAL / 2)
-        {
+        if digest != evidence.digest() && self.evidence_exchange.try_start_request(self.now.monotonic) {
             let slots = evidence.iter().map(|(_, evidence)| evidence.first.slot());
             let known = slots.map(|slot| (slot.sender, slot.seq.roster_version())).collect();
             self.send_packet(peer, &Packet::EvidenceRequest { known });

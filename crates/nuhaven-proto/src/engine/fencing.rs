@@ -1,7 +1,6 @@
 //! Routes the fence: other members' requests to the acceptor, and the replies to this node's own to the publisher.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
@@ -13,8 +12,6 @@ use crate::message::{Header, Message};
 use crate::types::{Class, MemberId, MessageRef, Transmit};
 use crate::wire::{MAX_PULL_TARGETS, Packet, Target};
 
-/// Added to the round trips between two pulls of what the replies claim.
-const PULL_INTERVAL: Duration = Duration::from_millis(100);
 /// The members that are asked at once for one claimed message.
 const PULL_SOURCE_COUNT: usize = 2;
 
@@ -214,8 +211,7 @@ impl Engine {
 
     /// Asks some of the given members for each own message, if that is due.
     fn pull_missing<'a>(&mut self, sources: impl IntoIterator<Item = (MessageRef, &'a [MemberId])>) {
-        let pull_interval = PULL_INTERVAL + 2 * self.liveness.median_round_trip_time();
-        if self.timers.fence_pull.try_fire(self.now.monotonic, pull_interval) {
+        if self.proposer.try_start_pulls(self.now.monotonic, self.liveness.median_round_trip_time()) {
             for (missing, members) in sources {
                 for member in Vec::from_iter(members.sample(&mut self.rng, PULL_SOURCE_COUNT).copied()) {
                     self.pull_with_ancestors(member, missing);

@@ -1,7 +1,6 @@
 //! Applies and spreads roster versions. A newly revoked member may fetch the roster that revokes it, and nothing else.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use rand::seq::IndexedRandom;
 
@@ -11,15 +10,12 @@ use crate::flow::Allowances;
 use crate::roster::{RosterError, RosterFork, RosterHistory, RosterPacket, SignedRoster};
 use crate::storage::{Record, Recovered};
 use crate::sync::RosterConfirmation;
-use crate::types::{Class, MemberId, MessageRef, Now, REVOCATION_GRACE_PERIOD};
+use crate::types::{Class, MemberId, MessageRef, Now};
 use crate::wire::{Frame, Packet, ProbeReply, RosterSummary};
 
 const ROSTER_GOSSIP_FANOUT: usize = 16;
 /// Probes and roster requests are smaller than this.
 const MAX_REVOKED_REQUEST_SIZE: usize = 64;
-
-/// The roster that revoked each member while this process ran, and the end of its grace period.
-pub type Revocations = BTreeMap<MemberId, (RosterSummary, Duration)>;
 
 impl Engine {
     /// Applies and spreads a roster. Returns the batch that makes it durable.
@@ -42,39 +38,19 @@ impl Engine {
         if ![signed.hash(), signed.roster().previous_hash].contains(&rosters.current().hash()) {
             return Ok(());
         }
-        let is_key_active = self.has_own_key(rosters.current_version()) || self.has_own_key(version - 1);
+        let has_own_key = |version| self.key_acceptance.is_key_listed(rosters, version);
+        let is_key_active = has_own_key(rosters.current_version()) || has_own_key(version - 1);
         if is_key_active && self.is_own_key_known() { Ok(()) } else { Err(RosterError::UnknownToPeers { version }) }
     }
 
     /// Returns whether this node may offer its roster to members that do not list it. If the federation may not have
     /// applied the version that lists this node's key, it offers no version whose growth `apply` may have refused.
     pub fn can_send_invitations(&mut self) -> bool {
-        self.is_own_key_known() || *self.has_only_safe_steps.get_or_insert_with(|| self.rosters.has_only_safe_steps())
+        self.is_own_key_known() || self.key_acceptance.has_only_safe_steps(&self.rosters)
     }
 
     fn is_own_key_known(&self) -> bool {
-        self.is_key_known
-            || self.confirmation.is_confirmed()
-            || self.is_established(|version| self.has_own_key(version))
-    }
-
-    /// Returns whether `lists_key` holds for a version that has been in force: version 1, or one with a delivered message.
-    fn is_established(&self, lists_key: impl Fn(u16) -> bool) -> bool {
-        lists_key(1) || self.broadcast.frontier().chains().any(|chain| lists_key(chain.last.seq.roster_version()))
-    }
-
-    fn get_member_key(&self, version: u16, member: MemberId) -> Option<[u8; 32]> {
-        Some(self.rosters.get(version)?.get_active(member)?.keys.signing)
-    }
-
-    fn has_own_key(&self, version: u16) -> bool {
-        self.get_member_key(version, self.member_id) == Some(self.publisher.signing_key())
-    }
-
-    /// Any other peer may accept this node's key although nobody has applied the version that lists it.
-    fn has_established_key(&self, peer: MemberId) -> bool {
-        let key = self.get_member_key(self.rosters.current_version(), peer);
-        key.is_some() && self.is_established(|version| self.get_member_key(version, peer) == key)
+        self.confirmation.is_confirmed() || self.key_acceptance.is_key_known(&self.rosters, self.broadcast.frontier())
     }
 
     /// Returns the members of the sample that have caught up, and asks the others again.
@@ -106,7 +82,10 @@ impl Engine {
     }
 
     pub(super) fn handle_roster_summary(&mut self, peer: MemberId, roster: RosterSummary) {
-        self.is_key_known = self.is_own_key_known() || self.has_established_key(peer);
+        if self.confirmation.is_confirmed() {
+            self.key_acceptance.record_acceptance();
+        }
+        self.key_acceptance.record_peer(peer, &self.rosters, self.broadcast.frontier());
         if roster == self.get_roster_summary() {
             self.payloads.record_same_roster(peer);
         }
@@ -207,7 +186,7 @@ impl Engine {
         let (previous, roster) = (self.broadcast.roster().clone(), self.rosters.current().roster().clone());
         let removed_voters = self.broadcast.handle_rosters(&self.rosters);
         self.payloads.lift_bans();
-        self.has_only_safe_steps = None;
+        self.key_acceptance.handle_new_roster();
         if self.rosters.has_replaced_version(signed.roster().version) {
             // These messages carry the keys of the discarded branch. Retries and pulls supply the valid ones again.
             self.payloads.clear_arrivals();
@@ -231,8 +210,6 @@ impl Engine {
         self.confirmation.retain_answers(has_same_key);
         self.unconfirmed_inputs.retain(|&(_, member, _)| has_same_key(member));
         self.voter_inputs.retain(|&(member, _)| has_same_key(member));
-        // Only a stall under this roster shows that an older one has too few members left.
-        self.timers.degraded_at = self.now.monotonic;
         self.stability.clear();
         self.proposer.set_roster(&roster);
         self.run_publisher(|publisher, context| publisher.handle_roster_change(context));
@@ -244,10 +221,9 @@ impl Engine {
             self.responder.handle_budget_change();
         }
         self.announcer.retain_subscribers(|member| roster.get_active(member).is_some());
-        self.revocations.retain(|&member, _| roster.get_active(member).is_none());
-        for member in previous.active_ids().filter(|&member| roster.get_active(member).is_none()) {
-            self.revocations.insert(member, (self.get_roster_summary(), self.now.monotonic + REVOCATION_GRACE_PERIOD));
-            self.advertise_revocation(member, self.get_roster_summary());
+        let summary = self.get_roster_summary();
+        for member in self.revocations.handle_roster_change(self.now.monotonic, &previous, &roster, summary) {
+            self.advertise_revocation(member, summary);
         }
         let voters = self.broadcast.samples().voters().sample(&mut self.rng, ROSTER_GOSSIP_FANOUT);
         self.liveness.request_probes(voters.map(|voter| voter.member));
@@ -266,9 +242,8 @@ impl Engine {
     }
 
     pub(super) fn handle_revoked_packet(&mut self, peer: MemberId, class: Class, bytes: &[u8]) {
-        let Some(&(revoking, expires_at)) = self.revocations.get(&peer) else { return };
-        if self.now.monotonic >= expires_at
-            || class != Class::Control
+        let Some(revoking) = self.revocations.get_revoking_roster(self.now.monotonic, peer) else { return };
+        if class != Class::Control
             || bytes.len() > MAX_REVOKED_REQUEST_SIZE
             || !self.try_charge(peer, Allowances::PACKET_COST)
         {

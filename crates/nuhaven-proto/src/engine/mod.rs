@@ -63,12 +63,16 @@ use crate::payloads::Payloads;
 use crate::publisher::Publisher;
 use crate::receipts::Receipts;
 use crate::relay::Relay;
-use crate::repair::{DamagedMessages, Extent, Queries, Requester, Responder, Searches};
+use crate::repair::{
+    ChainDiscovery, DamagedMessages, DeferredQueries, Extent, Queries, Requester, Responder, Searches,
+};
 use crate::roster::{RosterHistory, RosterLog, RosterSync};
 use crate::sample::Samples;
 use crate::stability::Stability;
 use crate::storage::{Record, Recovered, Storage};
-use crate::sync::{Following, Liveness, Recovery, RosterConfirmation, TransitDelays};
+use crate::sync::{
+    EvidenceExchange, Following, KeyAcceptance, Liveness, Recovery, Revocations, RosterConfirmation, TransitDelays,
+};
 use crate::types::{Class, MemberId, Now, SendQueues, Transmit};
 use crate::verify::Verifier;
 use crate::votes::{Announcement, Announcer, Binder, Subscriptions};
@@ -120,16 +124,12 @@ struct Timers {
     batch: Pacer,
     frame: Pacer,
     stall_check: Timer,
-    chain_query: Timer,
     cleanup: Timer,
-    evidence_request: Timer,
-    fence_pull: Timer,
     maintained_at: Duration,
     counted_at: Duration,
     /// The last vote, delivery or arrival.
     active_at: Duration,
-    /// When this node was last recovering, disconnected or paused, and when it last was none of these.
-    degraded_at: Duration,
+    /// When this node was last neither recovering nor disconnected.
     ready_at: Duration,
 }
 
@@ -151,11 +151,8 @@ pub struct Engine {
     roster_log: RosterLog,
     roster_sync: RosterSync,
     confirmation: RosterConfirmation,
-    /// Whether a quorum, a voting member or a member with an established key has accepted this node's key since the start.
-    is_key_known: bool,
-    /// The cached result of [`RosterHistory::has_only_safe_steps`].
-    has_only_safe_steps: Option<bool>,
-    revocations: membership::Revocations,
+    key_acceptance: KeyAcceptance,
+    revocations: Revocations,
     durability: Durability<HeldOutputs>,
     lookups: Lookups,
     publisher: Publisher,
@@ -178,7 +175,7 @@ pub struct Engine {
     requester: Requester,
     responder: Responder,
     queries: Queries,
-    discovered_chains: chain_queries::DiscoveredChains,
+    discovery: ChainDiscovery,
     searches: Searches,
     damaged: DamagedMessages,
     liveness: Liveness,
@@ -186,10 +183,8 @@ pub struct Engine {
     transit_delays: TransitDelays,
     recovery: Option<Recovery>,
     current_state: Option<current_state::CurrentState>,
-
-    /// These wait for the log's background reader.
-    conflicting_headers: Vec<evidence::ConflictingHeader>,
-    deferred_queries: BTreeMap<MemberId, repairing::DeferredQuery>,
+    deferred_queries: DeferredQueries,
+    evidence_exchange: EvidenceExchange,
 }
 
 impl Engine {
@@ -217,12 +212,7 @@ impl Engine {
             limits,
             member_id,
             now,
-            timers: Timers {
-                active_at: now.monotonic,
-                degraded_at: now.monotonic,
-                ready_at: now.monotonic,
-                ..Timers::default()
-            },
+            timers: Timers { active_at: now.monotonic, ready_at: now.monotonic, ..Timers::default() },
             counters: Counters::default(),
             output: Output::default(),
             voter_inputs: Vec::new(),
@@ -232,9 +222,8 @@ impl Engine {
             roster_log,
             roster_sync: RosterSync::default(),
             confirmation: RosterConfirmation::new(now.monotonic),
-            is_key_known: false,
-            has_only_safe_steps: None,
-            revocations: Default::default(),
+            key_acceptance: KeyAcceptance::new(member_id, key.public_keys().signing),
+            revocations: Revocations::default(),
             durability: Durability::new(storage),
             lookups: Lookups::default(),
             relay: Relay::new(member_id, &roster, limits),
@@ -256,14 +245,14 @@ impl Engine {
             requester: Requester::default(),
             responder: Responder::default(),
             queries: Queries::default(),
-            discovered_chains: BTreeMap::new(),
+            discovery: ChainDiscovery::default(),
             liveness: Liveness::new(now.monotonic, limits.vote_interval),
             following: Following::new(now.monotonic),
             transit_delays: TransitDelays::default(),
             recovery: Some(Recovery::default()),
             current_state: None,
-            conflicting_headers: Vec::new(),
-            deferred_queries: BTreeMap::new(),
+            evidence_exchange: EvidenceExchange::default(),
+            deferred_queries: DeferredQueries::default(),
             searches: Searches::new(stream),
             damaged: DamagedMessages::default(),
             rng,

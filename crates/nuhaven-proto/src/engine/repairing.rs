@@ -1,7 +1,6 @@
 //! Routes what is missing or stalled to requests, and the requests of peers to replies.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::task::Poll;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -19,24 +18,11 @@ use crate::sync::Demand;
 use crate::types::{MemberId, MessageRef, Now, SendQueues, Slot};
 use crate::wire::{Answer, Floor, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, SlotRanges, Target};
 
-/// A peer's queried slots that may wait for the disk, and for how long.
-const MAX_DEFERRED_SLOTS: usize = 1024;
-/// Divided among the peers with waiting slots. Each may have one full query.
-const DEFERRED_SLOT_POOL: usize = 64 * MAX_DEFERRED_SLOTS;
-const DEFERRED_QUERY_LIFETIME: Duration = Duration::from_secs(2);
-/// So many of them wait for the disk at once.
-const MAX_PARALLEL_QUERY_LOOKUPS: usize = 64;
 /// An element of an answer takes at most 45 bytes, and an answer with a floor counts as two.
 const MAX_ELEMENTS_PER_PACKET: usize = 1800;
 const MAX_STALL_EXTENSION: Duration = Duration::from_millis(1500);
 /// Silent voters are probed for this long after the last change of a stalled chain.
 const STALL_PROBE_TIME: Duration = Duration::from_secs(5);
-
-#[derive(Default)]
-pub struct DeferredQuery {
-    slots: VecDeque<(Duration, Slot)>,
-    has_results: bool,
-}
 
 impl Engine {
     /// Sends the due pulls and frame requests.
@@ -220,9 +206,7 @@ impl Engine {
             [&mut self.responder.unavailable, &mut self.responder.deferred].map(std::mem::take);
         self.send_slots(unavailable, Packet::Unavailable);
         self.send_slots(deferred, Packet::Deferred);
-        let peers: Vec<_> =
-            self.deferred_queries.iter().filter(|(_, query)| query.has_results).map(|(&peer, _)| peer).collect();
-        peers.into_iter().for_each(|peer| self.answer_query(peer));
+        self.deferred_queries.list_peers_with_results().into_iter().for_each(|peer| self.answer_query(peer));
     }
 
     /// Reports the result of a lookup from [`crate::storage::Storage::start_lookups`].
@@ -245,7 +229,7 @@ impl Engine {
         }
         self.lookups.handle_result(owner.member, lookup, found);
         self.broadcast.mark_sender_changed(owner.member);
-        self.deferred_queries.entry(owner.member).and_modify(|query| query.has_results = true);
+        self.deferred_queries.record_result(owner.member);
     }
 
     pub(super) fn handle_query(&mut self, peer: MemberId, slots: Vec<Slot>) {
@@ -255,29 +239,17 @@ impl Engine {
             if self.following.is_following() {
                 slots.iter().for_each(|&slot| self.broadcast.record_query(slot));
             }
-            let share =
-                (DEFERRED_SLOT_POOL / (self.deferred_queries.len() + 1)).clamp(MAX_QUERY_SLOTS, MAX_DEFERRED_SLOTS);
-            let (query, expires_at) =
-                (self.deferred_queries.entry(peer).or_default(), self.now.monotonic + DEFERRED_QUERY_LIFETIME);
-            let room = share.saturating_sub(query.slots.len());
-            query.slots.extend(slots.into_iter().take(room).map(|slot| (expires_at, slot)));
+            self.deferred_queries.insert_slots(self.now.monotonic, peer, slots);
             self.answer_query(peer);
         }
     }
 
     /// Answers the slots whose ids are in memory. The answers state votes, so they wait for the next sync.
     fn answer_query(&mut self, peer: MemberId) {
-        let Some(DeferredQuery { mut slots, .. }) = self.deferred_queries.remove(&peer) else { return };
-        let (mut packets, mut element_count, mut pending_count) = (Vec::<Vec<Answer>>::new(), 0, 0);
-        slots.retain(|&(expires_at, slot)| {
-            if self.now.monotonic >= expires_at || pending_count == MAX_PARALLEL_QUERY_LOOKUPS {
-                return self.now.monotonic < expires_at;
-            }
-            let history = &mut LogHistory::new(self.durability.log(), &mut self.lookups, Purpose::Query);
-            let Poll::Ready(votes) = self.broadcast.poll_votes(peer, slot, history) else {
-                pending_count += 1;
-                return true;
-            };
+        let history = &mut LogHistory::new(self.durability.log(), &mut self.lookups, Purpose::Query);
+        let poll_votes = |slot| self.broadcast.poll_votes(peer, slot, history);
+        let (mut packets, mut element_count) = (Vec::<Vec<Answer>>::new(), 0);
+        for (slot, votes) in self.deferred_queries.take_ready_slots(self.now.monotonic, peer, poll_votes) {
             if packets
                 .last()
                 .is_none_or(|answers| answers.len() == MAX_QUERY_SLOTS || element_count >= MAX_ELEMENTS_PER_PACKET)
@@ -288,13 +260,10 @@ impl Engine {
             element_count += votes.len() + 2;
             let answer = Answer { slot, votes, floor: self.find_floor(slot) };
             packets.last_mut().expect("a packet has been pushed").push(answer);
-            false
-        });
+        }
         for answers in packets {
             self.durability.hold_outputs().answers.push((peer, Packet::Answers(answers)));
         }
-        self.deferred_queries
-            .extend((!slots.is_empty()).then_some((peer, DeferredQuery { slots, has_results: false })));
     }
 
     fn find_floor(&mut self, slot: Slot) -> Option<Floor> {
@@ -361,7 +330,7 @@ impl Engine {
                 self.append_update_gap(gap);
             }
             if let Some(cited) = self.broadcast.find_unlocated_citation(stall.head) {
-                self.request_later_chains(cited);
+                self.discovery.request_later_chains(cited);
             }
             let is_fetching = stall
                 .first_missing

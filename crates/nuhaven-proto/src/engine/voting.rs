@@ -25,7 +25,7 @@ const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(400);
 impl Engine {
     pub(super) fn get_permission(&self) -> Permission {
         match (&self.recovery, self.following.is_following()) {
-            (Some(recovery), _) if !recovery.may_vote => Permission::None,
+            (Some(recovery), _) if !recovery.may_vote() => Permission::None,
             (_, true) => Permission::Feedback,
             (_, false) => Permission::All,
         }

@@ -17,6 +17,8 @@ const MAX_BACKGROUND_INTERVAL: Duration = Duration::from_mins(5);
 /// While a message is overdue, this many members per [`MAX_RETRY_INTERVAL`] get the `Prepare` again. It takes over a tenth
 /// of the members to block a message, so a few rounds find one, and an overloaded network gets no burst.
 const OVERDUE_MEMBER_COUNT: usize = 16;
+/// Added to the round trips between two pulls of what the replies claim.
+const PULL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Bounds the requests whose signatures are remembered. Honest voters show the same few.
 const MAX_VERIFIED_COUNT: usize = 64;
@@ -76,12 +78,18 @@ pub struct Proposer {
     is_awaited: bool,
     unanswered: BTreeMap<MemberId, Retry>,
     replies: BTreeMap<MemberId, FenceReply>,
+    pull_timer: Timer,
     verified: VecDeque<SignedRequest>,
     overdue_timer: Timer,
     last_repeated: MemberId,
 }
 
 impl Proposer {
+    /// Returns whether the next pulls of this member's missing messages are due.
+    pub fn try_start_pulls(&mut self, now: Duration, round_trip_time: Duration) -> bool {
+        self.pull_timer.try_fire(now, PULL_INTERVAL + 2 * round_trip_time)
+    }
+
     /// An added member or a new key has given no promise, and a reply of a retired key no longer counts.
     pub fn set_roster(&mut self, roster: &Roster) {
         let members = BTreeMap::from_iter(roster.active_ids().map(|id| (id, roster.members[id.index()].keys.signing)));

@@ -6,10 +6,14 @@
 //! | `window`, `sources` | The bytes that pulls may have in flight, and the requests that are |
 //! | `responder` | Serves pulls in fair order |
 //! | `queries` | Asks for explicit ids in stalled chains, and finds pruned history |
+//! | `discovery` | Asks for the chains that this node has missed entirely |
+//! | `deferred` | Holds other members' queries while the disk is read |
 //! | `search` | Finds the holders of pruned history, and decides what may become a gap |
 //! | `damage` | Tracks the delivered messages that need a repair |
 
 mod damage;
+mod deferred;
+mod discovery;
 mod queries;
 mod requester;
 mod responder;
@@ -18,7 +22,9 @@ mod sources;
 mod window;
 
 pub use damage::DamagedMessages;
-pub use queries::{QUERY_INTERVAL, Queries, QueryInput};
+pub use deferred::DeferredQueries;
+pub use discovery::ChainDiscovery;
+pub use queries::{Queries, QueryInput};
 pub use requester::{PullLimits, PullPlan, Requester, compute_byte_limit};
 pub use responder::{Extent, Responder};
 pub use search::Searches;

@@ -4,19 +4,28 @@
 //! |---|---|
 //! | `recovery` | Has this process caught up with what its predecessor may have delivered? |
 //! | `confirmation` | Is this node's roster still the current one? |
+//! | `key_acceptance` | Has the federation applied a roster that lists this node's key? |
+//! | `revocations` | Which revoked members may still fetch the roster that revokes them? |
+//! | `evidence` | Which evidence of equivocation may this node lack? |
 //! | `liveness` | Which voters answer? |
 //! | `following`, `transit` | Is this node behind the frontier that others report? |
 
 mod confirmation;
+mod evidence;
 mod following;
+mod key_acceptance;
 mod liveness;
 mod recovery;
+mod revocations;
 mod transit;
 
 pub use confirmation::RosterConfirmation;
+pub use evidence::EvidenceExchange;
 pub use following::{Following, Progress};
+pub use key_acceptance::KeyAcceptance;
 pub use liveness::{Demand, Liveness};
 pub use recovery::{HintRound, Recovery};
+pub use revocations::Revocations;
 pub use transit::TransitDelays;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,7 +8,7 @@
 //! If phase 2 waits only for pruned history, the process fetches what single members vote for, and then already votes.
 //! If it waits only for other senders' messages, the process runs phase 3 for its own, and then already fences and signs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::types::{MemberId, Slot};
@@ -19,67 +19,135 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 const HINT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_HINT_ATTEMPTS: u8 = 2;
 
+/// A run of phase 3, by what its end allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HintRound {
+    /// It starts once every pending target of phase 2 waits for pruned history.
+    Voting,
+    /// For this member's own slots, once phase 2 is complete for them.
+    Signing,
+    /// It runs in full once phase 2 is complete, even if [`Self::Voting`] has run.
+    Final,
+}
+
 #[derive(Default)]
 pub struct Recovery {
     quorum_at: Option<Duration>,
+    /// The slots of phase 2. `None` until phase 1 is complete.
     targets: Option<Vec<Slot>>,
-    /// Phase 2 was complete when phase 3 last started.
-    were_targets_delivered: bool,
-    pub hints: HintRound,
-    /// Phase 3 for this member's own slots.
-    pub own_hints: HintRound,
-    /// The unbound votes at the start of phase 3. An earlier process of this node has voted for no later message.
-    pub claimed_tips: Option<Vec<(MemberId, Slot)>>,
-    pub final_batch: Option<u64>,
-    /// Set once every pending target of phase 2 waits for pruned history.
-    pub may_vote: bool,
-    /// Set once phases 2 and 3 are complete for this member's own slots.
-    pub may_sign: bool,
+    pending_targets: Vec<Slot>,
+    /// The last started round, other than [`HintRound::Signing`].
+    round: Option<HintRound>,
+    hints: HintAttempts,
+    own_hints: HintAttempts,
+    /// The unbound votes at the start of `round`. An earlier process of this node has voted for no later message.
+    claimed_tips: Option<Vec<(MemberId, Slot)>>,
+    /// The batch that ends phase 4.
+    final_batch: Option<u64>,
+    may_vote: bool,
+    may_sign: bool,
 }
 
-/// One run of phase 3.
 #[derive(Default)]
-pub struct HintRound {
+struct HintAttempts {
     started_at: Option<Duration>,
     sent_at: Option<Duration>,
     attempt_counts: BTreeMap<(MemberId, Slot), u8>,
 }
 
 impl Recovery {
-    /// Phase 3 runs in full once phase 2 is complete, even if it has already run while that waited for pruned history.
-    pub fn start_hints(&mut self, are_targets_delivered: bool) {
-        if std::mem::replace(&mut self.were_targets_delivered, are_targets_delivered) != are_targets_delivered {
-            (self.hints, self.claimed_tips) = Default::default();
-        }
+    pub fn may_vote(&self) -> bool {
+        self.may_vote
     }
 
-    /// The slots of phase 2. Empty until phase 1 is complete.
-    pub fn targets(&self) -> &[Slot] {
-        self.targets.as_deref().unwrap_or_default()
+    pub fn may_sign(&self) -> bool {
+        self.may_sign
     }
 
-    /// Returns whether phases 1 and 2 are complete. `is_pending` says whether a target must still be waited for.
-    pub fn poll_targets(
+    /// Advances phases 1 and 2. `is_pending` says whether a target must still be waited for.
+    pub fn update_targets(
         &mut self,
         now: Duration,
         has_quorum: bool,
         has_stragglers: bool,
         list_targets: impl FnOnce() -> Vec<Slot>,
         is_pending: impl Fn(Slot) -> bool,
-    ) -> bool {
-        if self.targets.is_none()
-            && !(has_quorum && (now >= *self.quorum_at.get_or_insert(now) + STRAGGLER_TIMEOUT || !has_stragglers))
+    ) {
+        if self.targets.is_some()
+            || (has_quorum && (now >= *self.quorum_at.get_or_insert(now) + STRAGGLER_TIMEOUT || !has_stragglers))
         {
-            return false;
+            let targets = self.targets.get_or_insert_with(list_targets);
+            self.pending_targets = targets.iter().copied().filter(|&target| is_pending(target)).collect();
         }
-        !self.targets.get_or_insert_with(list_targets).iter().any(|&target| is_pending(target))
+    }
+
+    /// `pruned_chains` are those that wait for pruned history.
+    pub fn needs_voting_round(&self, pruned_chains: &BTreeSet<Slot>) -> bool {
+        !self.may_vote
+            && !self.pending_targets.is_empty()
+            && self.pending_targets.iter().all(|target| pruned_chains.contains(&target.chain()))
+    }
+
+    pub fn needs_signing_round(&self) -> bool {
+        !self.may_sign && !self.pending_targets.is_empty()
+    }
+
+    /// Phase 4 starts again if a target has become pending.
+    pub fn poll_needs_final_round(&mut self) -> bool {
+        let are_targets_delivered = self.targets.is_some() && self.pending_targets.is_empty();
+        self.final_batch = self.final_batch.filter(|_| are_targets_delivered);
+        are_targets_delivered && self.final_batch.is_none()
+    }
+
+    /// Starts or continues `round`, and returns the result of `list_tips` at its start.
+    pub fn get_claimed_tips(
+        &mut self,
+        round: HintRound,
+        list_tips: impl FnOnce() -> Vec<(MemberId, Slot)>,
+    ) -> &[(MemberId, Slot)] {
+        if self.round.replace(round) != Some(round) {
+            (self.hints, self.claimed_tips) = Default::default();
+        }
+        self.claimed_tips.get_or_insert_with(list_tips)
+    }
+
+    /// Returns which of `hints` to request from their members now, or `None` when `round` is complete.
+    pub fn poll_hints(
+        &mut self,
+        now: Duration,
+        response_time: Duration,
+        round: HintRound,
+        hints: BTreeMap<MemberId, Vec<Slot>>,
+    ) -> Option<BTreeMap<MemberId, Vec<Slot>>> {
+        let due_hints = match round {
+            HintRound::Signing => self.own_hints.poll_hints(now, response_time, hints),
+            _ if self.final_batch.is_some() => None,
+            HintRound::Voting | HintRound::Final => self.hints.poll_hints(now, response_time, hints),
+        };
+        self.may_vote |= round == HintRound::Voting && due_hints.is_none();
+        self.may_sign |= round == HintRound::Signing && due_hints.is_none();
+        due_hints
+    }
+
+    /// The targets that are pending although this node already votes.
+    pub fn get_bypassed_targets(&self) -> &[Slot] {
+        if self.may_vote { &self.pending_targets } else { &[] }
+    }
+
+    /// Starts phase 4.
+    pub fn set_final_batch(&mut self, batch: u64) {
+        self.final_batch = Some(batch);
+    }
+
+    pub fn is_complete(&self, durable_batch: u64) -> bool {
+        self.final_batch.is_some_and(|batch| batch <= durable_batch)
     }
 }
 
-impl HintRound {
+impl HintAttempts {
     /// Returns which of the slots to request from their members now, or `None` when phase 3 is complete.
     /// The deadlines follow `response_time`, which falls by seconds when a congested link recovers.
-    pub fn poll_hints(
+    fn poll_hints(
         &mut self,
         now: Duration,
         response_time: Duration,
@@ -108,7 +176,7 @@ mod tests {
 
     #[test]
     fn liar_delays_the_recovery_by_two_attempts() {
-        let (mut round, response_time) = (HintRound::default(), Duration::from_millis(100));
+        let (mut round, response_time) = (HintAttempts::default(), Duration::from_millis(100));
         let hints = BTreeMap::from([(MemberId(1), vec![create_slot(2, 1, 0)])]);
         let results = [0, 1, 2].map(|step| round.poll_hints(response_time * step, response_time, hints.clone()));
         assert_eq!(results, [Some(hints.clone()), Some(hints), None]);
@@ -116,7 +184,7 @@ mod tests {
 
     #[test]
     fn hint_deadlines_follow_a_falling_response_time() {
-        let (mut round, response_time) = (HintRound::default(), Duration::from_millis(300));
+        let (mut round, response_time) = (HintAttempts::default(), Duration::from_millis(300));
         let create_hints = |index| BTreeMap::from([(MemberId(1), vec![create_slot(1, 1, index)])]);
         assert_eq!(round.poll_hints(Duration::ZERO, 10 * response_time, create_hints(0)), Some(create_hints(0)));
         assert_eq!(round.poll_hints(response_time, response_time, create_hints(1)), Some(create_hints(1)));
