@@ -7,8 +7,6 @@ use crate::tag::TagSize;
 
 /// The disk space beside the size limit of delivered history, for the undelivered messages of a catch-up.
 pub const WORKING_SPACE_BYTES: u64 = 256 << 20;
-/// How long a member that claims pruned history is asked for it without serving, before the history becomes a gap.
-pub const GAP_DEADLINE: Duration = Duration::from_secs(5);
 pub const MAX_OUTBOX_MESSAGES: usize = 16_384;
 const MIN_VOTE_INTERVAL: Duration = Duration::from_millis(50);
 const FULL_VOTE_INTERVAL: Duration = Duration::from_millis(125);

@@ -34,6 +34,7 @@ mod sync;
 mod tag;
 #[cfg(test)]
 mod test_support;
+pub mod timeouts;
 pub mod types;
 pub mod verify;
 mod votes;

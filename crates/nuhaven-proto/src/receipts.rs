@@ -7,15 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
+use crate::timeouts::RECEIPT_TIMEOUT;
 use crate::types::{MemberId, MessageRef};
 
 /// Spreads the first queries of a survey, each of which may need a handshake, over a second at 3,000 members.
 const QUERY_INTERVAL: Duration = Duration::from_micros(333);
 /// The transport does not repair small packets, and a member does not answer while it reads its disk.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// After the last first query. It covers a handshake and a query between two satellite links.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(3500);
-const MAX_ATTEMPT_COUNT: f64 = (ANSWER_TIMEOUT.as_millis() / RETRY_INTERVAL.as_millis() + 1) as f64;
+const MAX_ATTEMPT_COUNT: f64 = (RECEIPT_TIMEOUT.as_millis() / RETRY_INTERVAL.as_millis() + 1) as f64;
 /// A result that nobody takes is removed this long after its deadline.
 const RESULT_LIFETIME: Duration = Duration::from_secs(10);
 /// The first queries of all surveys of one node.
@@ -87,7 +86,7 @@ impl Receipts {
         self.survey_bucket.add(1.0, rate.burst);
         let get_query_time = |index: usize| now + QUERY_INTERVAL * index as u32;
         let unanswered = members.iter().enumerate().map(|(index, &member)| (member, get_query_time(index))).collect();
-        let deadline = get_query_time(member_count) + ANSWER_TIMEOUT;
+        let deadline = get_query_time(member_count) + RECEIPT_TIMEOUT;
         self.surveys.insert(survey_id, Survey { update, deadline, unanswered, answers: BTreeMap::new() });
         Ok(())
     }

@@ -8,7 +8,7 @@ use nuhaven_store::{EntryBody, ReadOptions};
 
 use crate::script::{Run, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
 
-pub const GAP_TIMEOUT_MS: u64 = nuhaven_proto::config::GAP_DEADLINE.as_millis() as u64;
+pub const GAP_TIMEOUT_MS: u64 = nuhaven_proto::timeouts::GAP_DEADLINE.as_millis() as u64;
 const RESTART_MS: u64 = 250_000;
 const RETURNING: usize = 0;
 

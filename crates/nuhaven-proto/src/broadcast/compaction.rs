@@ -18,6 +18,7 @@ use super::chain::{Chain, Version};
 use super::tally::Tally;
 use crate::flow::compute_fair_share;
 use crate::message::Header;
+use crate::timeouts::LAG_TIMEOUT;
 use crate::types::{MemberId, Votes};
 
 /// Up to this total, no chain is compacted.
@@ -35,7 +36,6 @@ const MAX_ADDED_BYTES: usize = 8_000_000;
 const MAX_SMALL_HEADER_SIZE: usize = 512;
 /// 0.6 s of the default budget.
 pub const MAX_LARGE_HEADER_BYTES: usize = 8_000_000;
-const LAG_TIMEOUT: Duration = Duration::from_secs(5);
 /// The [`Version::tally_distance`] of a version whose votes are not counted.
 const NO_TALLY: u32 = u32::MAX;
 

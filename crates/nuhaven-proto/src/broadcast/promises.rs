@@ -6,10 +6,9 @@ use std::time::Duration;
 use super::Broadcast;
 use super::chain::{Chain, Version};
 use crate::fence::MAX_REPLY_SLOTS;
+use crate::timeouts::EXPECTATION_TIMEOUT;
 use crate::types::{MemberId, MessageRef, Slot, Votes};
 
-/// How long [`Broadcast::expect_messages`] admits a chain.
-const EXPECTATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Per sender and source, so that no source displaces the chains of another. The oldest expectation gives way.
 const MAX_EXPECTED_CHAINS: usize = MAX_REPLY_SLOTS + 1;
 

@@ -4,10 +4,10 @@ use std::task::{Poll, ready};
 
 use super::Broadcast;
 use super::chain::Chain;
-use crate::config::GAP_DEADLINE;
 use crate::history::History;
 use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
 use crate::storage::Gap;
+use crate::timeouts::GAP_DEADLINE;
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
 /// What the log shows about one original.

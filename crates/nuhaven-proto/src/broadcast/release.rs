@@ -5,10 +5,9 @@ use std::time::Duration;
 use super::Broadcast;
 use super::chain::Chain;
 use super::promises::Pins;
+use crate::timeouts::DISCARD_TIMEOUT;
 use crate::types::{MemberId, Slot, Votes};
 
-/// A message without a vote is kept this long after it has become impossible to echo.
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 /// Messages of superseded incarnations that have ready votes leave a key's window at one window per this time.
 const WINDOW_RELEASE_TIME: Duration = Duration::from_secs(30 * 86_400);
 

@@ -9,7 +9,7 @@ use crate::config::Limits;
 use crate::flow::Allowances;
 use crate::roster::{RosterError, RosterFork, RosterHistory, RosterPacket, SignedRoster};
 use crate::storage::{Record, Recovered};
-use crate::sync::RosterConfirmation;
+use crate::timeouts::CONFIRMATION_TIMEOUT;
 use crate::types::{Class, MemberId, MessageRef, Now};
 use crate::wire::{Frame, Packet, ProbeReply, RosterSummary};
 
@@ -132,7 +132,7 @@ impl Engine {
                 {
                     self.handle_probe_reply(peer, *received_at, reply.clone());
                 } else if self.broadcast.samples().get_voter(peer).is_some() {
-                    self.unconfirmed_inputs.push_back((self.now.monotonic + RosterConfirmation::TIMEOUT, peer, input));
+                    self.unconfirmed_inputs.push_back((self.now.monotonic + CONFIRMATION_TIMEOUT, peer, input));
                 }
             }
             self.try_confirm_roster();

@@ -73,6 +73,7 @@ use crate::storage::{Record, Recovered, Storage};
 use crate::sync::{
     EvidenceExchange, Following, KeyAcceptance, Liveness, Recovery, Revocations, RosterConfirmation, TransitDelays,
 };
+use crate::timeouts::IDLE_TIMEOUT;
 use crate::types::{Class, MemberId, Now, SendQueues, Transmit};
 use crate::verify::Verifier;
 use crate::votes::{Announcement, Announcer, Binder, Subscriptions};
@@ -82,8 +83,6 @@ use crate::wire::{FrameRequest, Packet};
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(2);
-/// A node counts as idle this long after its last vote, delivery or arrival.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A longer time between two calls means that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(1500);
 

@@ -12,13 +12,12 @@ use crate::message::{Header, Message, OutboxId};
 use crate::publisher::{Checked, Context, Publisher, estimate_idle_latency};
 use crate::relay::Spread;
 use crate::storage::{Gap, Record};
+use crate::timeouts::MIN_RETRY_TIMEOUT;
 use crate::types::{MessageId, MessageRef, Now, SendQueues};
 use crate::wire::MAX_CONTENT_SIZE;
 
 /// It is above the limits of all other traffic, so that none of it can starve this node's own messages.
 const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(500);
-/// The least time before a retry, apart from two round trips and two vote intervals.
-const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(400);
 
 impl Engine {
     /// Accepts an update, or returns the one that has its idempotency key and content. [`Event::UpdateChanged`] reports

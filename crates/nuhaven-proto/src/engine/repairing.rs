@@ -7,7 +7,6 @@ use rand::RngExt;
 
 use super::Engine;
 use crate::broadcast::{Broadcast, Certainty, Ends, PrunedHistory};
-use crate::config::GAP_DEADLINE;
 use crate::flow::{Allowances, Share};
 use crate::history::LogHistory;
 use crate::message::Message;
@@ -15,6 +14,7 @@ use crate::repair::{DamagedMessages, Extent, PullLimits, PullPlan, QueryInput, c
 use crate::sample::Voter;
 use crate::storage::{FinishedLookup, Found, Gap, Lookup, Purpose, Record};
 use crate::sync::Demand;
+use crate::timeouts::GAP_DEADLINE;
 use crate::types::{MemberId, MessageRef, Now, SendQueues, Slot};
 use crate::wire::{Answer, Floor, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, SlotRanges, Target};
 

@@ -50,17 +50,12 @@ use crate::roster::RosterHistory;
 use crate::sample::Samples;
 use crate::stability::Stability;
 use crate::storage::{Gap, Record, Recovered};
+use crate::timeouts::{OVERDUE_TIMEOUT, VOTE_TIMEOUT};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
 
 const MAX_OUTBOX_BYTES: usize = 128 << 20;
 /// No backlog refuses an urgent update while the urgent ones take less than this fraction of both limits.
 const URGENT_RESERVE_DIVISOR: usize = 16;
-/// A slot that is undelivered this long after it was sent is sent again, whatever votes it has.
-const OVERDUE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Twice the bound of totality. What a voting quorum has not delivered for this long is not merely slow.
-const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
-/// What a voting quorum has not made stable for this long is taken to have too few holders.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The log, and what the publisher's decisions depend on.
 pub struct Context<'a> {

@@ -14,10 +14,11 @@ use rand::RngExt;
 use super::api::PublishError;
 use super::signing::{Continuation, Hold};
 use super::state::choose_term;
-use super::{Context, Publisher, STALL_TIMEOUT};
+use super::{Context, Publisher};
 use crate::fence::{FenceRequest, FenceStep, PrepareCount, Proposal};
 use crate::message::{Header, Message};
 use crate::stability::Subject;
+use crate::timeouts::{ABANDON_TIMEOUT, STALL_TIMEOUT};
 use crate::types::{MessageId, MessageRef, Seq, Slot};
 
 /// Without a publish, a node fences after a random part of this time per member. In a cold start, every node then gets 50
@@ -25,8 +26,6 @@ use crate::types::{MessageId, MessageRef, Seq, Slot};
 const START_DELAY_PER_MEMBER: Duration = Duration::from_millis(20);
 /// Above 900 members the rate of requests rises instead. A recovery takes up to 10 s, and a cold start should end within 30 s.
 const MAX_START_DELAY: Duration = Duration::from_secs(18);
-/// A sender gives up its updates after this much voting time in which they depend on a message that cannot spread.
-const ABANDON_TIMEOUT: Duration = Duration::from_mins(10);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Phase {

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use super::api::FailureCause;
 use super::outbox::{Body, Number, Request};
 use super::requests::OVERLOAD_MEMORY;
-use super::{Context, Phase, Publisher, STALL_TIMEOUT};
-use crate::config::GAP_DEADLINE;
+use super::{Context, Phase, Publisher};
 use crate::fence::MAX_CARRIER_CHAINS;
 use crate::keys::verify_signature;
 use crate::message::{CarrierDraft, Content, Draft, Header, Message, Prior};
 use crate::stability::Subject;
+use crate::timeouts::{GAP_DEADLINE, STALL_TIMEOUT};
 use crate::types::{MessageRef, Seq, Slot};
 
 /// Bounds the signatures of one pass over the queue.

@@ -3,12 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::timeouts::{MAX_RETRY_TIMEOUT, QUORUM_TIMEOUT};
 use crate::types::{MessageRef, Seq};
-
-/// Liars can echo to the sender alone, so a message counts as spread only this long without a quorum of echoes.
-const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The backoff ends here.
-const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How far a message has come, according to the votes for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,7 +90,7 @@ impl Injector {
             return Vec::new();
         }
         let is_overdue = |injection: &Injection, earliest_start: Duration| {
-            let backoff_timeout = base_timeout.saturating_mul(1 << injection.retry_count.min(8)).min(MAX_TIMEOUT);
+            let backoff_timeout = base_timeout.saturating_mul(1 << injection.retry_count.min(8)).min(MAX_RETRY_TIMEOUT);
             let is_spreading = injection.has_returned || get_spread(injection.reference) == Spread::Voted;
             let min_timeout = base_timeout.max(if is_spreading { QUORUM_TIMEOUT } else { Duration::ZERO });
             injection

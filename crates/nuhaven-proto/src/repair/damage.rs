@@ -7,13 +7,12 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 
 use super::search::RETRY_INTERVAL;
+use crate::timeouts::REPAIR_TIMEOUT;
 use crate::types::{MemberId, MessageId, MessageRef, Slot};
 use crate::wire::{MAX_PULL_TARGETS, SlotRange, Target};
 
 /// Damage beyond this, not counting the overdue messages, is found again by the next read.
 const MAX_DAMAGED_MESSAGES: usize = 16_384;
-/// A message that no member has served for this long no longer keeps the log from searching for further damage.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Damage {
     id: MessageId,

@@ -12,15 +12,13 @@ use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
 
 use crate::broadcast::PrunedHistory;
-use crate::config::{GAP_DEADLINE, Limits};
+use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
+use crate::timeouts::{GAP_DEADLINE, REACHABILITY_TIMEOUT};
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_HELD_RUNS, MAX_SEARCH_RANGES, SlotRange, SlotRanges};
 
-/// A member that answers no search and sends nothing else for this long is unreachable. That leaves a returning node the other half of the
-/// totality limit, and suffices for a handshake and a repeated request over a satellite link.
-const REACHABILITY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The extension of the deadline per served message. Its inverse is the minimum rate.
 const EXTENSION_PER_MESSAGE: Duration = Duration::from_secs(2);
 /// While a response is arriving, the deadline runs slower by this factor, so the largest message needs about 1 kB/s. The

@@ -19,6 +19,7 @@ use super::server::{MAX_RANGE_VERSION_COUNT, Server};
 use super::transfer::Transfer;
 use super::{Manifest, RosterDelta, RosterDigest, RosterError, RosterHash, RosterHistory, SignedRoster};
 use crate::frontier::Frontier;
+use crate::timeouts::FORK_TIMEOUT;
 use crate::types::MemberId;
 
 /// Interval between manifest requests to one peer. It doubles with each request that gets no valid response.
@@ -28,8 +29,6 @@ const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// One newer and one older version. More exist only if the authorities signed two rosters with one version.
 const MAX_TRANSFER_COUNT: usize = 4;
 const MAX_REJECTED_COUNT: usize = 16;
-/// A fork is reported until no peer has advertised the other roster for this long.
-const FORK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Packets of [`RosterSync`], carried inside `wire::Packet::Roster`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use super::member_list::Chunk;
 use super::signed::hash_chunk;
 use super::{Manifest, Member, RosterError, RosterHistory, RosterPacket, SignedRoster};
+use crate::timeouts::ROSTER_CHUNK_TIMEOUT;
 use crate::types::MemberId;
 
 const MAX_REQUEST_COUNT: usize = 32;
@@ -15,8 +16,6 @@ const MAX_REQUEST_COUNT: usize = 32;
 const SOURCE_WINDOW: usize = 8;
 /// Concurrent requests for one chunk before the first timeout. Each timeout adds one.
 const INITIAL_HEDGE_COUNT: usize = 3;
-/// A late response is still accepted.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
 
 pub struct Transfer {
     manifest: Manifest,
@@ -115,7 +114,7 @@ impl Transfer {
         while self.requests.len() < MAX_REQUEST_COUNT
             && let Some((peer, index)) = self.select_request()
         {
-            self.requests.push(Request { peer, index, deadline: now + REQUEST_TIMEOUT });
+            self.requests.push(Request { peer, index, deadline: now + ROSTER_CHUNK_TIMEOUT });
             packets.push((peer, RosterPacket::GetChunk { version: self.version(), index: index as u16 }));
         }
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crate::flow::Timer;
 use crate::sample::Sample;
+use crate::timeouts::CONFIRMATION_TIMEOUT;
 use crate::types::MemberId;
 use crate::wire::RosterSummary;
 
@@ -27,9 +28,6 @@ pub struct RosterConfirmation {
 }
 
 impl RosterConfirmation {
-    /// A node whose roster is unconfirmed for this long counts as disconnected.
-    pub const TIMEOUT: Duration = Duration::from_secs(2);
-
     pub fn new(now: Duration) -> Self {
         Self { started_at: Some(now), answers: BTreeMap::new(), retry_timer: Timer::default(), quorum_version: 0 }
     }
@@ -39,7 +37,7 @@ impl RosterConfirmation {
     }
 
     pub fn is_overdue(&self, now: Duration) -> bool {
-        self.started_at.is_some_and(|started_at| now >= started_at + Self::TIMEOUT)
+        self.started_at.is_some_and(|started_at| now >= started_at + CONFIRMATION_TIMEOUT)
     }
 
     /// Probes of an unfinished confirmation stay valid, or a process that is paused in every round trip would never

@@ -8,6 +8,7 @@ use super::transit::select_common_delay;
 use crate::flow::{Median, Timer};
 use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
+use crate::timeouts::{PROBE_TIMEOUT, SILENCE_TIMEOUT};
 use crate::types::MemberId;
 
 /// One voter is probed per interval, in round-robin order. This is most of the traffic of an idle node.
@@ -16,8 +17,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// quarter of the voters spreads to all of them.
 const PROBES_PER_CHANGE: usize = 4;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_UNANSWERED_PROBES: u8 = 3;
 const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 
@@ -87,7 +86,7 @@ impl Liveness {
 
     pub fn is_responsive(&self, now: Duration, member: MemberId) -> bool {
         let peer = &self.peers[member];
-        peer.unanswered_count < MIN_UNANSWERED_PROBES || now < peer.unanswered_since + RESPONSE_TIMEOUT
+        peer.unanswered_count < MIN_UNANSWERED_PROBES || now < peer.unanswered_since + PROBE_TIMEOUT
     }
 
     /// Returns whether the member has answered its last probe, or may still do so.
@@ -155,7 +154,7 @@ impl Liveness {
     pub fn compute_queue_delay(&self, samples: &Samples, min_count: usize) -> Duration {
         let delays = samples.voters().iter().filter_map(|voter| self.peers[voter.member].reply_delay);
         Some(select_common_delay(delays.collect(), min_count))
-            .filter(|&delay| delay >= RESPONSE_TIMEOUT)
+            .filter(|&delay| delay >= PROBE_TIMEOUT)
             .unwrap_or_default()
     }
 
@@ -176,8 +175,7 @@ impl Liveness {
         let elapsed = Duration::from_micros((now.as_micros() as u32).wrapping_sub(nonce).into());
         self.peers[member].reply_delay = Some(elapsed);
         let peer = Some(&mut self.peers[member]).filter(|peer| peer.unanswered_count > 0)?;
-        if elapsed <= now.saturating_sub(peer.unanswered_since) + Duration::from_micros(1) && elapsed < RESPONSE_TIMEOUT
-        {
+        if elapsed <= now.saturating_sub(peer.unanswered_since) + Duration::from_micros(1) && elapsed < PROBE_TIMEOUT {
             let elapsed = elapsed.max(now.saturating_sub(peer.probed_at));
             // It falls at once and rises slowly, since a sample may include a handshake or a pause.
             let time = peer.round_trip_time.map_or(elapsed, |previous| elapsed.min((previous * 7 + elapsed) / 8));

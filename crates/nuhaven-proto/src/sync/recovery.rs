@@ -11,12 +11,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::timeouts::{HINT_TIMEOUT, STRAGGLER_TIMEOUT};
 use crate::types::{MemberId, Slot};
 
-/// How long the rest of the responsive members may take after the quorum.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
-/// Bounds phase 3, in which liars can report anything.
-const HINT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_HINT_ATTEMPTS: u8 = 2;
 
 /// A run of phase 3, by what its end allows.

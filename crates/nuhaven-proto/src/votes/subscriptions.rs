@@ -10,6 +10,7 @@ use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
 use crate::prefetch::prefetch_value;
 use crate::sample::{Samples, Voter};
+use crate::timeouts::{MAX_FRAME_TIMEOUT, MIN_FRAME_TIMEOUT};
 use crate::types::MemberId;
 use crate::wire::{
     Frame, FrameRequest, MergedFrame, PendingSenders, StreamKind, StreamPosition, TagKey, TagSeed, TagSize,
@@ -18,8 +19,6 @@ use crate::wire::{
 /// Frames that overtake a merged frame wait for it, up to this size per voter.
 const MAX_WAITING_BYTES: usize = 16 << 10;
 const MAX_WAITING_FRAMES: usize = 32;
-const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
-const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const UNSUBSCRIBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The expected size of a merged frame, per member for a complete one and per frame for others.
 const BYTES_PER_CHAIN: f64 = 10.0;
@@ -225,7 +224,7 @@ impl Subscriptions {
                 break;
             }
             let subscription = self.get_subscription(voter);
-            let backoff = (MIN_REQUEST_TIMEOUT * (1 << subscription.request_count.min(4))).min(MAX_REQUEST_TIMEOUT);
+            let backoff = (MIN_FRAME_TIMEOUT * (1 << subscription.request_count.min(4))).min(MAX_FRAME_TIMEOUT);
             let transfer_time = if has_base { Duration::ZERO } else { MERGED_TRANSFER_TIME };
             (subscription.request_at, subscription.round_trip_time) = (now + backoff + transfer_time, round_trip_time);
             subscription.request_count += 1;
