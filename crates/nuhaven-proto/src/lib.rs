@@ -17,6 +17,7 @@ mod history;
 pub mod keys;
 mod member_table;
 pub mod message;
+mod mix;
 pub mod params;
 mod payloads;
 pub mod prefetch;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use crate::message::Evidence;
+use crate::mix::mix;
 use crate::roster::RosterHistory;
-use crate::topology::mix;
 use crate::types::Slot;
 
 #[derive(Default)]

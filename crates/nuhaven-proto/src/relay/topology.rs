@@ -6,6 +6,7 @@
 //! the remaining stripes.
 
 use crate::member_table::MemberTable;
+use crate::mix::mix;
 use crate::roster::Roster;
 use crate::types::MemberId;
 use crate::wire::{MAX_DATA_SHARD_COUNT, MAX_STRIPE_COUNT};
@@ -101,13 +102,6 @@ impl Topology {
         let is_recipient = |&other: &MemberId| other != member && self.get_source(other, stripe) == Some(member);
         self.members.iter().copied().filter(is_recipient).collect()
     }
-}
-
-/// A fixed, non-cryptographic permutation of 64-bit values (the SplitMix64 finalizer). It is part of the wire format.
-pub(crate) fn mix(value: u64) -> u64 {
-    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
 }
 
 #[cfg(test)]

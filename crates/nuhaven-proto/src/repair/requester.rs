@@ -10,7 +10,7 @@ use crate::broadcast::Certainty;
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
 use crate::message::{Header, MAX_MESSAGE_SIZE};
-use crate::relay::topology::mix;
+use crate::mix::mix;
 use crate::types::{MemberId, SendQueues, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
 

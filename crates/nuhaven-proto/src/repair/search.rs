@@ -469,7 +469,7 @@ impl Searches {
         }));
         due.sort_by_key(|(member, _)| self.peers[*member].tried_at);
         // The search, the part and the slot vary, since an honest holder may be unable to read some.
-        let turns = (crate::topology::mix(self.update_count as u64) as u32 as usize..).take(MAX_TRIAL_PULLS);
+        let turns = (crate::mix::mix(self.update_count as u64) as u32 as usize..).take(MAX_TRIAL_PULLS);
         let mut pulls = Vec::new();
         for (turn, (member, [missing, mut deferred])) in turns.zip(due) {
             let (peer, is_responding) = (&mut self.peers[member], is_responding(member));

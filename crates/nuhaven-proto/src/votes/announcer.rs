@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 
 use crate::durability::Durable;
 use crate::member_table::MemberTable;
+use crate::mix::mix;
 use crate::prefetch::prefetch_value;
-use crate::topology::mix;
 use crate::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
 use crate::votes::{Announcement, Branch};
 use crate::wire::{ChainVotes, Frame, FrameRequest, MAX_FRAME_PARTS, MergedFrame, Packet};

@@ -305,7 +305,7 @@ pub fn to_index(value: u64) -> Option<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::topology::mix;
+    use crate::mix::mix;
 
     /// About 150 of 3,000 senders.
     fn create_steps(seed: u64) -> Vec<Step> {
