@@ -18,6 +18,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         },
         Packet::StabilityQuery(slots) => assert!(slots.len() <= MAX_STABILITY_SLOTS),
         Packet::StabilityReports(reports) => assert!(reports.len() <= MAX_STABILITY_SLOTS),
+        Packet::Unknown => {
+            let kind_size = data.iter().position(|byte| byte & 0x80 == 0).unwrap() + 1;
+            assert_eq!(Packet::decode(&data[..kind_size]), Some(Packet::Unknown));
+        }
         _ => {}
     }
 });

@@ -24,10 +24,11 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use handshake::{Identity, Initiator, PeerKey};
+use handshake::{Identity, Initiator, Outcome, PeerKey};
 use nuhaven_fuzz::{KEYS, ROSTERS};
 use nuhaven_net::{Config, Datagrams, Endpoint, Socket};
 use nuhaven_proto::types::{MAX_PACKET_SIZE, MemberId, Transmit};
+use nuhaven_proto::version::Version;
 
 const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 2);
 const PEER: MemberId = MemberId(1);
@@ -36,6 +37,7 @@ const PEER: MemberId = MemberId(1);
 enum Step<'a> {
     ReceiveRaw(&'a [u8]),
     ReceiveEncrypted(&'a [u8]),
+    Handshake { version: [u8; wire::VERSION_SIZE] },
     Send { class_index: u8, size: u16 },
     Wait { milliseconds: u16 },
 }
@@ -82,7 +84,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     peer_sender.send(initiator.datagram.clone()).unwrap();
     poll_endpoint(&mut endpoint, now);
     let response = peer_receiver.try_recv().unwrap();
-    let mut cipher = initiator.complete_handshake(&identity, &peer_key.verify_datagram(&response).unwrap()).unwrap();
+    let outcome = initiator.complete_handshake(&identity, &peer_key.verify_datagram(&response).unwrap());
+    let Outcome { mut cipher, peer_version } = outcome.unwrap();
+    assert_eq!(peer_version, Version::CURRENT);
 
     for step in steps {
         match step {
@@ -92,6 +96,19 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 cipher.write_datagram(&mut datagram, |output| output.extend(plaintext));
                 peer_sender.send(datagram).unwrap();
             }
+            Step::Handshake { version } => {
+                identity.version = wire::parse_version(version);
+                let initiator = Initiator::new(&mut identity, &peer_key, now).unwrap();
+                peer_sender.send(initiator.datagram.clone()).unwrap();
+                poll_endpoint(&mut endpoint, now);
+                let response =
+                    peer_receiver.try_iter().find(|datagram| wire::parse_type(datagram).unwrap().1 == wire::RESPONSE);
+                let outcome = response.and_then(|response| {
+                    initiator.complete_handshake(&identity, &peer_key.verify_datagram(&response)?)
+                });
+                // The member uses the session even if there is no common wire version.
+                cipher = outcome.map_or(cipher, |outcome| outcome.cipher);
+            }
             Step::Send { class_index, size } => {
                 let class = wire::CLASSES[usize::from(class_index) % wire::CLASSES.len()];
                 endpoint.send(now, Transmit { peer: PEER, class, bytes: vec![0; size.into()].into() });
@@ -100,5 +117,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
         }
         poll_endpoint(&mut endpoint, now);
         peer_receiver.try_iter().for_each(drop);
+        let has_session = endpoint.counters().session_count == 1;
+        assert_eq!(endpoint.get_peer_info(PEER).is_some(), has_session, "a session has no common wire version");
     }
 });

@@ -58,6 +58,11 @@ impl Client {
         self.get_json("/v1/peers").await
     }
 
+    /// Makes the node contact every other member, which takes 2 s, and lists them all.
+    pub async fn get_all_peers(&self) -> Result<PeerList> {
+        self.get_json("/v1/peers?all=true").await
+    }
+
     pub async fn get_senders(&self) -> Result<SenderList> {
         self.get_json("/v1/senders").await
     }

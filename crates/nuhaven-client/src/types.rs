@@ -457,6 +457,12 @@ pub struct Peer {
     /// Time since the peer's last packet.
     pub idle_ms: Option<u64>,
     pub round_trip_ms: Option<u64>,
+    /// The software version that the peer has stated in its last handshake, such as `0.9.0`.
+    pub release: Option<String>,
+    /// The wire version of that session.
+    pub wire_version: Option<u8>,
+    /// The highest wire version that the peer supports.
+    pub max_wire_version: Option<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use nuhaven_proto::roster::Member;
 use nuhaven_proto::types::MemberId;
+use nuhaven_proto::version::Version;
 
-use crate::cipher::{Cipher, Decrypted};
+use crate::cipher::Decrypted;
 use crate::context::Context;
-use crate::handshake::{HANDSHAKE_SIZE, Initiator, PeerKey};
+use crate::handshake::{Initiator, Outcome, PeerKey, parse_header_version};
 use crate::rate_limit::RateLimit;
 use crate::resolver::Resolver;
 use crate::session::Session;
@@ -43,13 +44,26 @@ pub struct Connector {
     /// An unauthenticated route that the next attempt also takes.
     pub route_hint: Option<Route>,
     resolver: Resolver,
-    /// The time and the peer's wire version of the last handshake that either side could not accept.
-    mismatch: Option<(Duration, u8)>,
+    /// The time and the cause of the last handshake that either side could not accept.
+    mismatch: Option<(Duration, Mismatch)>,
     /// The highest timestamp received, plus one if that initiation was answered.
     min_fresh_timestamp: u64,
     /// Index 1 serves initiations from `min_fresh_timestamp`. Index 0 serves the rest: replays, which therefore cannot
     /// displace a new handshake, and a peer whose clock went backwards.
     responders: [Responder; 2],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mismatch {
+    Key,
+    /// The peer's version that is nearest to those of this node.
+    WireVersion(u8),
+}
+
+/// Returns the wire version of a session.
+fn negotiate_wire_version(own: &Version, peer: &Version) -> Result<u8, Mismatch> {
+    let nearest_version = own.max_wire_version.min(peer.max_wire_version).max(peer.min_wire_version);
+    own.negotiate_wire_version(peer).ok_or(Mismatch::WireVersion(nearest_version))
 }
 
 #[derive(Default)]
@@ -65,7 +79,7 @@ struct PendingSession {
     timestamp: u64,
     response: Vec<u8>,
     response_time: Duration,
-    cipher: Cipher,
+    outcome: Outcome,
 }
 
 impl Connector {
@@ -101,28 +115,29 @@ impl Connector {
         }
         if let Some(initiator) = &self.initiator {
             context.initiations.insert(*initiator.get_mac(), id);
-            routes.into_iter().for_each(|route| context.batch.push_copy(route, &initiator.datagram));
+            for route in routes {
+                context.batch.push_copy(route, &initiator.datagram);
+                if self.has_failed_repeatedly() {
+                    rejection::send_legacy_query(context, route, initiator.get_mac());
+                }
+            }
         }
     }
 
     /// Returns `None` if the datagram is rejected.
-    pub fn handle_initiation(
-        &mut self,
-        context: &mut Context,
-        route: Route,
-        datagram: &[u8; HANDSHAKE_SIZE],
-    ) -> Option<()> {
+    pub fn handle_initiation(&mut self, context: &mut Context, route: Route, datagram: &[u8]) -> Option<()> {
         let peer_key = self.peer_key.as_ref()?.as_ref()?;
-        let (version, _) = wire::parse_type(datagram)?;
+        let version = parse_header_version(datagram, wire::INITIATION)?;
         let initiation = peer_key.verify_datagram(datagram);
-        if initiation.is_some() {
-            self.mismatch = (version != wire::VERSION).then_some((context.now, version));
+        if initiation.is_some() && version != wire::HEADER_VERSION {
+            self.mismatch = Some((context.now, Mismatch::WireVersion(version)));
         }
-        let Some(initiation) = initiation.filter(|_| version == wire::VERSION) else {
-            let introduction = (version == wire::VERSION).then_some(context.own_introduction);
+        let Some(initiation) = initiation.filter(|_| version == wire::HEADER_VERSION) else {
+            let introduction = (version == wire::HEADER_VERSION).then_some(context.own_introduction);
             rejection::send_rejection(context, route, datagram, introduction);
             return None;
         };
+        self.mismatch.take_if(|(_, mismatch)| *mismatch == Mismatch::Key);
         let timestamp = initiation.timestamp;
         let mut pending_sessions = self.responders.iter_mut().filter_map(|responder| responder.pending.as_mut());
         if let Some(pending) = pending_sessions.find(|pending| pending.timestamp == timestamp) {
@@ -148,9 +163,11 @@ impl Connector {
             .then_some(())?;
         }
         context.key_exchange_count += 1;
-        let (response, cipher) = peer_key.create_response(&mut context.identity, &initiation)?;
+        let (response, outcome) = peer_key.create_response(&mut context.identity, &initiation)?;
+        let mismatch = negotiate_wire_version(&context.identity.version, &outcome.peer_version).err();
+        self.mismatch = mismatch.map(|mismatch| (context.now, mismatch));
         context.batch.push_copy(route, &response);
-        responder.pending = Some(Box::new(PendingSession { timestamp, response, response_time: context.now, cipher }));
+        responder.pending = Some(Box::new(PendingSession { timestamp, response, response_time: context.now, outcome }));
         if is_fresh {
             self.min_fresh_timestamp = timestamp.saturating_add(1);
             // This handshake is expected to complete, which makes one in the other direction redundant.
@@ -159,18 +176,14 @@ impl Connector {
         Some(())
     }
 
-    pub fn handle_response(
-        &mut self,
-        context: &mut Context,
-        route: Route,
-        datagram: &[u8; HANDSHAKE_SIZE],
-    ) -> Option<Box<Session>> {
+    pub fn handle_response(&mut self, context: &mut Context, route: Route, datagram: &[u8]) -> Option<Box<Session>> {
+        parse_header_version(datagram, wire::RESPONSE)?;
         let response = self.peer_key()?.verify_datagram(datagram)?;
         self.initiator.as_ref().filter(|initiator| initiator.timestamp == response.timestamp)?;
         let initiator = self.take_initiator(context)?;
         context.key_exchange_count += 1;
-        let cipher = initiator.complete_handshake(&context.identity, &response)?;
-        Some(self.create_session(context, cipher, route, self.get_attempt_time(context.arrival_time)))
+        let outcome = initiator.complete_handshake(&context.identity, &response)?;
+        self.create_session(context, outcome, route, self.get_attempt_time(context.arrival_time))
     }
 
     /// Establishes the pending session that authenticates `datagram`, and decrypts the datagram into `plaintext`.
@@ -182,9 +195,9 @@ impl Connector {
         plaintext: &mut [u8],
     ) -> Option<(Box<Session>, Decrypted)> {
         let (decrypted, pending) = self.responders.iter_mut().find_map(|Responder { pending, .. }| {
-            Some((pending.as_mut()?.cipher.decrypt_datagram(datagram, plaintext)?, pending.take()?))
+            Some((pending.as_mut()?.outcome.cipher.decrypt_datagram(datagram, plaintext)?, pending.take()?))
         })?;
-        Some((self.create_session(context, pending.cipher, route, pending.response_time), decrypted))
+        Some((self.create_session(context, pending.outcome, route, pending.response_time)?, decrypted))
     }
 
     /// Ends the handshake that this node has started.
@@ -199,8 +212,10 @@ impl Connector {
         self.attempt_count >= RETRY_TIMEOUTS_MILLIS.len()
     }
 
-    pub fn handle_rejection(&mut self, now: Duration, version: u8) {
-        self.mismatch = Some((now, version));
+    pub fn handle_rejection(&mut self, now: Duration, header_version: u8) {
+        let is_same_version = header_version == wire::HEADER_VERSION;
+        self.mismatch =
+            Some((now, if is_same_version { Mismatch::Key } else { Mismatch::WireVersion(header_version) }));
     }
 
     /// Returns what is known to prevent a handshake.
@@ -211,8 +226,8 @@ impl Connector {
         socket: &dyn Socket,
     ) -> Option<UnreachableCause> {
         match self.mismatch.filter(|(time, _)| self.last_attempt_time < *time + MISMATCH_DURATION) {
-            Some((_, wire::VERSION)) => return Some(UnreachableCause::KeyMismatch),
-            Some((_, version)) => return Some(UnreachableCause::WireVersion { version }),
+            Some((_, Mismatch::Key)) => return Some(UnreachableCause::KeyMismatch),
+            Some((_, Mismatch::WireVersion(version))) => return Some(UnreachableCause::WireVersion { version }),
             None => {}
         }
         let addresses = self.resolver.list_addresses();
@@ -256,23 +271,25 @@ impl Connector {
         self.peer_key.as_ref()?.as_ref()
     }
 
+    /// Returns `None` if there is no common wire version.
     fn create_session(
         &mut self,
         context: &mut Context,
-        mut cipher: Cipher,
+        Outcome { mut cipher, peer_version }: Outcome,
         route: Route,
         send_time: Duration,
-    ) -> Box<Session> {
+    ) -> Option<Box<Session>> {
+        if let Err(mismatch) = negotiate_wire_version(&context.identity.version, &peer_version) {
+            // The next attempt costs both sides a key exchange.
+            (self.mismatch, self.next_attempt_time) = (Some((context.now, mismatch)), context.now + RESPONSE_INTERVAL);
+            return None;
+        }
         context.counters.handshakes += 1;
         self.take_initiator(context);
         self.mismatch = None;
         self.attempt_count = 0;
         cipher.limit_key_usage(context.rekey_bytes);
-        Session::new(
-            context,
-            cipher,
-            route,
-            context.arrival_time.saturating_sub(send_time).min(MAX_INITIAL_ROUND_TRIP_TIME),
-        )
+        let round_trip_time = context.arrival_time.saturating_sub(send_time).min(MAX_INITIAL_ROUND_TRIP_TIME);
+        Some(Session::new(context, cipher, peer_version, route, round_trip_time))
     }
 }

@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use nuhaven_proto::types::Class;
+use nuhaven_proto::version::Version;
 
 use crate::wire::CLASSES;
 
@@ -61,4 +62,8 @@ pub struct PeerInfo {
     pub path_mtu: usize,
     /// Monotonic time of the last authenticated datagram.
     pub last_received: Duration,
+    /// What the peer has stated in the session's handshake.
+    pub version: Version,
+    /// The highest one that both nodes support.
+    pub wire_version: u8,
 }

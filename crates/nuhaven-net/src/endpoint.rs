@@ -8,6 +8,7 @@ use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::prefetch::prefetch_value;
 use nuhaven_proto::roster::{MAX_MEMBER_COUNT, Roster};
 use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, SendQueues, Transmit};
+use nuhaven_proto::version::Version;
 
 use crate::context::{Context, find_earliest};
 use crate::entropy::Entropy;
@@ -83,6 +84,11 @@ impl Endpoint {
             inviter: None,
         };
         Ok(Self { socket, table, plaintext: Vec::new() })
+    }
+
+    /// Makes a new endpoint act as another release, for a test.
+    pub fn set_version(&mut self, version: Version) {
+        self.table.context.identity.version = version;
     }
 
     /// Replaces the roster, and closes the sessions of replaced keys. Those of revoked members carry only control
@@ -264,7 +270,13 @@ impl Endpoint {
 
     /// Returns `None` if there is no established session with `peer`.
     pub fn get_peer_info(&self, peer: MemberId) -> Option<PeerInfo> {
-        self.table.peers.get(peer.index())?.as_ref()?.get_info()
+        self.table.peers.get(peer.index())?.as_ref()?.get_info(&self.table.context)
+    }
+
+    /// Probes the session with `peer`, or opens one, so that [`Self::get_peer_info`] describes its present process.
+    pub fn request_contact(&mut self, now: Duration, peer: MemberId) {
+        self.table.context.now = now;
+        self.table.update_peer(peer, Peer::request_contact);
     }
 
     /// Lists the peers that this node has recently tried to reach and cannot, in ascending order.
@@ -454,7 +466,7 @@ impl PeerTable {
                     peer.connector.handle_rejection(now, version);
                     introduction.into_iter().for_each(|introduction| peer.handle_introduction(context, introduction));
                 });
-                if version == wire::VERSION {
+                if version == wire::HEADER_VERSION {
                     self.fork_notices.handle_rejection(id, route);
                 }
                 if self.sends_invitations
@@ -464,7 +476,7 @@ impl PeerTable {
                 }
             } else if let Some((id, introduction)) = parse_invitation(datagram) {
                 self.handle_invitation(id, introduction);
-            } else if wire::parse_type(datagram) == Some((wire::VERSION, wire::FORK_NOTICE)) {
+            } else if wire::parse_type(datagram) == Some((wire::HEADER_VERSION, wire::FORK_NOTICE)) {
                 self.fork_notices.handle_datagram(route, datagram);
             } else if accepted_count.is_none() {
                 let introduction = self.accepts_invitations.then_some(self.context.own_introduction);

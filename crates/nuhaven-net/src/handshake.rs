@@ -1,10 +1,14 @@
 //! The Noise handshake, and the MAC that filters handshake datagrams before any per-handshake key exchange.
+//!
+//! Both Noise messages carry their sender's [`Version`], which the handshake hash covers. No failure makes a node offer a
+//! lower version, so a third party cannot cause a downgrade.
 
 use std::{sync::Arc, time::Duration};
 
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{FederationId, MemberId};
+use nuhaven_proto::version::Version;
 
 use crate::cipher::Cipher;
 use crate::entropy::Entropy;
@@ -12,13 +16,22 @@ use crate::wire;
 use crate::x25519::{HandshakeKeys, KeyPair, StaticKeys};
 
 const NOISE_PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
-/// An ephemeral key and the tag of an empty payload.
-const NOISE_MESSAGE_SIZE: usize = 48;
+/// An ephemeral key, the payload and its tag.
+const NOISE_MESSAGE_SIZE: usize = 32 + wire::VERSION_SIZE + 16;
 pub const MAC_SIZE: usize = 16;
 const TIMESTAMP_SIZE: usize = 8;
 const NOISE_OFFSET: usize = wire::HEADER_SIZE + TIMESTAMP_SIZE;
 /// Size of both datagrams, so a response does not amplify an initiation.
 pub const HANDSHAKE_SIZE: usize = NOISE_OFFSET + NOISE_MESSAGE_SIZE + MAC_SIZE;
+/// The size in wire versions 1 to 7.
+pub const LEGACY_HANDSHAKE_SIZE: usize = HANDSHAKE_SIZE - wire::VERSION_SIZE;
+
+/// Returns the header version of `datagram`, if it has the type and the size of a handshake datagram of `kind`.
+pub fn parse_header_version(datagram: &[u8], kind: u8) -> Option<u8> {
+    let (version, actual_kind) = wire::parse_type(datagram)?;
+    let size = if version < wire::HEADER_VERSION { LEGACY_HANDSHAKE_SIZE } else { HANDSHAKE_SIZE };
+    (actual_kind == kind && datagram.len() == size).then_some(version)
+}
 
 /// Returns a new datagram that opens a session with `peer`, or `None` if `peer` is not an active member.
 ///
@@ -35,11 +48,12 @@ pub struct Identity {
     federation: FederationId,
     key_pair: Arc<KeyPair>,
     pub entropy: Entropy,
+    pub version: Version,
 }
 
 impl Identity {
     pub fn new(key: &NodeKey, id: MemberId, federation: FederationId, entropy: Entropy) -> Self {
-        Self { id, federation, key_pair: KeyPair::new(key.transport_secret()), entropy }
+        Self { id, federation, key_pair: KeyPair::new(key.transport_secret()), entropy, version: Version::CURRENT }
     }
 }
 
@@ -57,6 +71,20 @@ pub struct HandshakeMessage<'a> {
     noise_message: &'a [u8],
 }
 
+impl HandshakeMessage<'_> {
+    fn read_version(&self, state: &mut snow::HandshakeState) -> Option<Version> {
+        let mut payload = [0; wire::VERSION_SIZE];
+        let size = state.read_message(self.noise_message, &mut payload).ok()?;
+        (size == payload.len()).then(|| wire::parse_version(payload))
+    }
+}
+
+/// The result of a handshake.
+pub struct Outcome {
+    pub cipher: Cipher,
+    pub peer_version: Version,
+}
+
 impl PeerKey {
     /// Costs one X25519 operation. Returns `None` if `public_key` has low order.
     pub fn new(identity: &Identity, id: MemberId, public_key: [u8; 32]) -> Option<Self> {
@@ -68,22 +96,22 @@ impl PeerKey {
     }
 
     pub fn verify_datagram<'a>(&self, datagram: &'a [u8]) -> Option<HandshakeMessage<'a>> {
-        let (content, mac) = datagram.split_at_checked(HANDSHAKE_SIZE - MAC_SIZE)?;
+        let (content, mac) = datagram.split_last_chunk::<MAC_SIZE>()?;
         aws_lc_rs::constant_time::verify_slices_are_equal(&self.compute_mac(content), mac).ok()?;
-        let timestamp = u64::from_le_bytes(*content[wire::HEADER_SIZE..].first_chunk()?);
-        Some(HandshakeMessage { timestamp, noise_message: &content[NOISE_OFFSET..] })
+        let (timestamp, noise_message) = content.get(wire::HEADER_SIZE..)?.split_first_chunk()?;
+        Some(HandshakeMessage { timestamp: u64::from_le_bytes(*timestamp), noise_message })
     }
 
-    /// Returns the response to `initiation` and the new session's cipher.
+    /// Also responds if there is no common wire version, so that the initiator learns this node's.
     pub fn create_response(
         &self,
         identity: &mut Identity,
         initiation: &HandshakeMessage<'_>,
-    ) -> Option<(Vec<u8>, Cipher)> {
+    ) -> Option<(Vec<u8>, Outcome)> {
         let mut state = self.build_state(identity, false, initiation.timestamp).ok()?;
-        state.read_message(initiation.noise_message, &mut []).ok()?;
+        let peer_version = initiation.read_version(&mut state)?;
         let datagram = self.write_datagram(identity, wire::RESPONSE, initiation.timestamp, &mut state)?;
-        Some((datagram, Cipher::new(identity.id, &mut state)))
+        Some((datagram, Outcome { cipher: Cipher::new(identity.id, &mut state), peer_version }))
     }
 
     fn build_state(
@@ -94,9 +122,14 @@ impl PeerKey {
     ) -> Result<snow::HandshakeState, snow::Error> {
         let ids =
             if is_initiator { [identity.id, self.id] } else { [self.id, identity.id] }.map(|id| id.0.to_le_bytes());
-        let prologue =
-            [&b"nuhaven"[..], &[wire::VERSION], &identity.federation.0, ids.as_flattened(), &timestamp.to_le_bytes()]
-                .concat();
+        let prologue = [
+            &b"nuhaven"[..],
+            &[wire::HEADER_VERSION],
+            &identity.federation.0,
+            ids.as_flattened(),
+            &timestamp.to_le_bytes(),
+        ]
+        .concat();
         let keys = HandshakeKeys {
             static_keys: self.static_keys.clone(),
             ephemeral_secret: identity.entropy.generate_bytes(),
@@ -119,7 +152,9 @@ impl PeerKey {
         wire::write_header(&mut datagram, datagram_type, identity.id);
         datagram.extend(timestamp.to_le_bytes());
         datagram.resize(NOISE_OFFSET + NOISE_MESSAGE_SIZE, 0);
-        state.write_message(&[], &mut datagram[NOISE_OFFSET..]).ok()?;
+        let mut payload = [0; wire::VERSION_SIZE];
+        wire::write_version(&mut payload, identity.version);
+        state.write_message(&payload, &mut datagram[NOISE_OFFSET..]).ok()?;
         datagram.extend(self.compute_mac(&datagram));
         Some(datagram)
     }
@@ -150,9 +185,9 @@ impl Initiator {
         self.datagram.last_chunk().expect("an initiation ends with its MAC")
     }
 
-    pub fn complete_handshake(mut self, identity: &Identity, response: &HandshakeMessage<'_>) -> Option<Cipher> {
-        self.state.read_message(response.noise_message, &mut []).ok()?;
-        Some(Cipher::new(identity.id, &mut self.state))
+    pub fn complete_handshake(mut self, identity: &Identity, response: &HandshakeMessage<'_>) -> Option<Outcome> {
+        let peer_version = response.read_version(&mut self.state)?;
+        Some(Outcome { cipher: Cipher::new(identity.id, &mut self.state), peer_version })
     }
 }
 
@@ -177,27 +212,53 @@ pub mod tests {
         let [(mut first, first_key), (mut second, second_key)] = [0, 1].map(create_side);
         let initiator = Initiator::new(&mut first, &first_key, Duration::ZERO).unwrap();
         let initiation = second_key.verify_datagram(&initiator.datagram).unwrap();
-        let (response, cipher) = second_key.create_response(&mut second, &initiation).unwrap();
-        [initiator.complete_handshake(&first, &first_key.verify_datagram(&response).unwrap()).unwrap(), cipher]
+        let (response, outcome) = second_key.create_response(&mut second, &initiation).unwrap();
+        [initiator.complete_handshake(&first, &first_key.verify_datagram(&response).unwrap()).unwrap(), outcome]
+            .map(|outcome| outcome.cipher)
     }
 
     #[test]
     fn handshake_agrees_with_the_default_back_end_of_snow() {
         let (mut identity, peer_key) = create_side(0);
         let mut initiator = Initiator::new(&mut identity, &peer_key, Duration::ZERO).unwrap();
-        let prologue = [&b"nuhaven\x07"[..], &[0; 16], &[0, 0, 1, 0], &initiator.timestamp.to_le_bytes()].concat();
+        let prologue = [&b"nuhaven\x08"[..], &[0; 16], &[0, 0, 1, 0], &initiator.timestamp.to_le_bytes()].concat();
         let (secret, public_key) =
             (NodeKey::from_seed([1; 32]).transport_secret(), NodeKey::from_seed([0; 32]).public_keys().transport);
         let builder = snow::Builder::new(NOISE_PROTOCOL.parse().unwrap()).prologue(&prologue).unwrap();
         let builder = builder.local_private_key(&secret).unwrap().remote_public_key(&public_key).unwrap();
         let (mut responder, mut response) = (builder.build_responder().unwrap(), [0; NOISE_MESSAGE_SIZE]);
         let initiation = &initiator.datagram[NOISE_OFFSET..][..NOISE_MESSAGE_SIZE];
-        responder.read_message(initiation, &mut []).unwrap();
-        responder.write_message(&[], &mut response).unwrap();
-        initiator.state.read_message(&response, &mut []).unwrap();
+        let mut payload = [0; wire::VERSION_SIZE];
+        responder.read_message(initiation, &mut payload).unwrap();
+        assert_eq!(wire::parse_version(payload), Version::CURRENT);
+        responder.write_message(&[8, 9, 1, 0, 2, 0, 3, 1], &mut response).unwrap();
+        let message = HandshakeMessage { timestamp: initiator.timestamp, noise_message: &response };
+        let Version { release, min_wire_version, max_wire_version } =
+            message.read_version(&mut initiator.state).unwrap();
+        assert_eq!((release.to_string().as_str(), min_wire_version, max_wire_version), ("1.2.259", 8, 9));
         assert_eq!(initiator.state.dangerously_get_raw_split(), responder.dangerously_get_raw_split());
         let other = Initiator::new(&mut identity, &peer_key, Duration::ZERO).unwrap();
         assert_ne!(initiation[..32], other.datagram[NOISE_OFFSET..][..32], "an ephemeral key was reused");
+    }
+
+    /// The MAC is recomputed, so only Noise can detect the change.
+    #[test]
+    fn altered_version_fails_the_handshake_in_either_direction() {
+        let [(mut first, first_key), (mut second, second_key)] = [0, 1].map(create_side);
+        for offset in (NOISE_OFFSET + 32..).take(wire::VERSION_SIZE) {
+            let alter_datagram = |datagram: &[u8]| {
+                let mut content = datagram[..HANDSHAKE_SIZE - MAC_SIZE].to_vec();
+                content[offset] ^= 1;
+                [&content[..], &first_key.compute_mac(&content)].concat()
+            };
+            let initiator = Initiator::new(&mut first, &first_key, Duration::ZERO).unwrap();
+            let mut respond_to = |datagram: &[u8]| {
+                second_key.create_response(&mut second, &second_key.verify_datagram(datagram).unwrap())
+            };
+            assert!(respond_to(&alter_datagram(&initiator.datagram)).is_none());
+            let response = alter_datagram(&respond_to(&initiator.datagram).unwrap().0);
+            assert!(initiator.complete_handshake(&first, &first_key.verify_datagram(&response).unwrap()).is_none());
+        }
     }
 
     #[test]

@@ -43,7 +43,7 @@ pub fn send_invitation(context: &mut Context, route: Route) {
 }
 
 pub fn parse_invitation(datagram: &[u8]) -> Option<(MemberId, Introduction)> {
-    wire::parse_type(datagram).filter(|&datagram_type| datagram_type == (wire::VERSION, wire::INVITATION))?;
+    wire::parse_type(datagram).filter(|&datagram_type| datagram_type == (wire::HEADER_VERSION, wire::INVITATION))?;
     Some((wire::parse_sender(datagram)?, Introduction::parse(datagram.get(wire::HEADER_SIZE..)?)?))
 }
 

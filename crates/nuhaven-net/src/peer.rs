@@ -187,13 +187,15 @@ impl Peer {
         self.sessions.iter().flatten().for_each(|session| prefetch_value(&**session));
     }
 
-    pub fn get_info(&self) -> Option<PeerInfo> {
-        let channel = &self.sessions[0].as_ref()?.channel;
+    pub fn get_info(&self, context: &Context) -> Option<PeerInfo> {
+        let Session { channel, peer_version, .. } = self.sessions[0].as_deref()?;
         Some(PeerInfo {
             address: channel.route.address,
             round_trip_time: channel.liveness.round_trip_time,
             path_mtu: channel.path_mtu.mtu,
             last_received: self.last_received,
+            version: *peer_version,
+            wire_version: context.identity.version.negotiate_wire_version(peer_version)?,
         })
     }
 
@@ -316,7 +318,7 @@ impl Peer {
     ) -> Option<()> {
         let handshake_count = context.counters.handshakes;
         match wire::parse_type(datagram)? {
-            (wire::VERSION, wire::DATA) if datagram.len() > CIPHER_OVERHEAD => {
+            (wire::HEADER_VERSION, wire::DATA) if datagram.len() > CIPHER_OVERHEAD => {
                 self.handle_data(context, route, datagram, plaintext, handler)?;
             }
             (_, wire::INITIATION) if self.close_time.is_none() => {
@@ -328,11 +330,10 @@ impl Peer {
                     return None;
                 }
                 self.connector.prepare_key(context, self.id, &self.member);
-                let datagram = datagram.try_into().ok()?;
                 self.connector.handle_initiation(context, route, datagram)?;
             }
-            (wire::VERSION, wire::RESPONSE) => {
-                let mut session = self.connector.handle_response(context, route, datagram.try_into().ok()?)?;
+            (wire::HEADER_VERSION, wire::RESPONSE) => {
+                let mut session = self.connector.handle_response(context, route, datagram)?;
                 self.drop_expired_packets(context);
                 if self.queues.filter_non_empty(LaneSet::ALL).is_empty() {
                     // The responder uses the session only after its first datagram.
@@ -480,6 +481,12 @@ impl Peer {
         let (session, decrypted) = self.connector.confirm_session(context, route, datagram, plaintext)?;
         self.install_session(context, session);
         Some((0, decrypted))
+    }
+
+    /// Requests a datagram from the peer's present process.
+    pub fn request_contact(&mut self, context: &mut Context) {
+        self.extend_demand(context.now, PEER_TIMEOUT);
+        self.check_session(context);
     }
 
     /// Starts a handshake if there is no session, or if the first session leaves a probe unanswered.

@@ -2,8 +2,9 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use nuhaven_proto::version::MAX_WIRE_VERSION;
+
 use crate::path_mtu::MIN_PATH_MTU;
-use crate::wire::VERSION;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnreachableCause {
@@ -15,7 +16,7 @@ pub enum UnreachableCause {
     AddressFamily { address: SocketAddr, local_ip: IpAddr },
     #[error("the path to it carries small packets but drops those of {MIN_PATH_MTU} bytes, the minimum path MTU")]
     PacketSize,
-    #[error("it uses wire version {version} and this node uses {VERSION}; upgrade the older node")]
+    #[error("it uses wire version {version} and this node uses {MAX_WIRE_VERSION}; upgrade the older node")]
     WireVersion { version: u8 },
     #[error(
         "it rejects the handshake: its roster has another federation or key, or does not list this node as an active member"

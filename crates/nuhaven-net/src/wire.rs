@@ -1,10 +1,11 @@
 //! Datagram formats. Integers are little-endian.
 //!
 //! ```text
-//! datagram   = type:u8 sender:u16 (handshake | rejection | invitation | notice | data)      type = version << 4 | kind
-//! handshake  = timestamp:u64 noise_message:[u8; 48] mac:[u8; 16]
+//! datagram   = type:u8 sender:u16 (handshake | rejection | invitation | notice | data)      type = header_version << 4 | kind
+//! handshake  = timestamp:u64 noise_message:[u8; 56] mac:[u8; 16]          the Noise payload is the sender's version
+//! version    = min_wire_version:u8 max_wire_version:u8 major:u16 minor:u16 patch:u16
 //! rejection  = mac:[u8; 16]                               the MAC of an initiation that the sender cannot accept
-//!              (roster_version:u16 key:[u8; 32])?         the sender's, if a member's MAC of this wire version is wrong,
+//!              (roster_version:u16 key:[u8; 32])?         the sender's, if a member's MAC of this header version is wrong,
 //!                                                         or if it accepts invitations
 //! invitation = roster_version:u16 key:[u8; 32]            the sender's; answers a rejection with a lower roster_version
 //! notice     = nonce:[u8; 12] AES-GCM(is_reply:u8 index:u8 count:u8 bytes)     one fragment of a signed manifest
@@ -26,15 +27,16 @@
 //!
 //! In a plaintext's first byte, bit 7 requests a report, and bits 3 to 6 are the epoch of `path_mtu`.
 //!
-//! Every wire version keeps the initiation's size and MAC and the rejection's layout, so that nodes of different
-//! versions can name the mismatch.
+//! Later wire versions keep the header version, and every layout outside a plaintext. Wire versions 1 to 7 had their number
+//! as the header version, and a Noise message without a payload.
 
 use std::{ops::Range, time::Duration};
 
 use bytes::{Buf, BufMut};
 use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId};
+use nuhaven_proto::version::{Release, Version};
 
-pub const VERSION: u8 = 7;
+pub const HEADER_VERSION: u8 = 8;
 pub const INITIATION: u8 = 0;
 pub const RESPONSE: u8 = 1;
 pub const DATA: u8 = 2;
@@ -46,6 +48,7 @@ pub const FORK_NOTICE: u8 = 5;
 pub const HEADER_SIZE: usize = 3;
 /// Size of a plaintext's kind and flags.
 pub const KIND_SIZE: usize = 1;
+pub const VERSION_SIZE: usize = 8;
 pub const PREFIX_SIZE: usize = 12;
 pub const WHOLE_HEADER_SIZE: usize = 3;
 pub const FRAGMENT_HEADER_SIZE: usize = 11;
@@ -69,11 +72,11 @@ const ROUND_TRIP_UNIT_MILLIS: u64 = 4;
 const _: () = assert!(MAX_PACKET_SIZE < 1 << SIZE_BITS);
 
 pub fn write_header(output: &mut Vec<u8>, kind: u8, sender: MemberId) {
-    output.put_u8(VERSION << 4 | kind);
+    output.put_u8(HEADER_VERSION << 4 | kind);
     output.put_u16_le(sender.0);
 }
 
-/// Returns the datagram's wire version and kind.
+/// Returns the datagram's header version and kind.
 pub fn parse_type(datagram: &[u8]) -> Option<(u8, u8)> {
     datagram.first().map(|byte| (byte >> 4, byte & 15))
 }
@@ -81,6 +84,16 @@ pub fn parse_type(datagram: &[u8]) -> Option<(u8, u8)> {
 /// Returns the datagram's claimed sender.
 pub fn parse_sender(datagram: &[u8]) -> Option<MemberId> {
     datagram.get(1..)?.try_get_u16_le().ok().map(MemberId)
+}
+
+pub fn write_version(mut output: &mut [u8], Version { release, min_wire_version, max_wire_version }: Version) {
+    output.put_slice(&[min_wire_version, max_wire_version]);
+    [release.major, release.minor, release.patch].into_iter().for_each(|value| output.put_u16_le(value));
+}
+
+pub fn parse_version([min_wire_version, max_wire_version, release @ ..]: [u8; VERSION_SIZE]) -> Version {
+    let [major, minor, patch] = [0, 2, 4].map(|offset| u16::from_le_bytes([release[offset], release[offset + 1]]));
+    Version { release: Release { major, minor, patch }, min_wire_version, max_wire_version }
 }
 
 /// Microseconds modulo 2^32: a reading of one node's monotonic clock, or the difference between two nodes' readings.
@@ -308,11 +321,10 @@ pub fn write_whole_frame(output: &mut Vec<u8>, class: Class, packet: &[u8]) {
     output.extend_from_slice(packet);
 }
 
-/// Iterates over frames up to the end of `input`, padding or the first malformed frame.
+/// Iterates over frames up to the end of `input`, padding or the first malformed frame. Skips those of an unknown class.
 pub fn parse_frames(mut input: &[u8]) -> impl Iterator<Item = Frame<'_>> {
     std::iter::from_fn(move || {
         let first_byte = input.try_get_u8().ok()?;
-        let class = *CLASSES.get(usize::from(first_byte & 7))?;
         let size = usize::from(input.try_get_u16_le().ok()?);
         let (packet_id, packet_size, offset) = match first_byte & !7 {
             WHOLE_FRAME => (0, size, 0),
@@ -324,12 +336,27 @@ pub fn parse_frames(mut input: &[u8]) -> impl Iterator<Item = Frame<'_>> {
             _ => return None,
         };
         let bytes = input.split_off(..size)?;
-        (offset + size <= packet_size && packet_size <= MAX_PACKET_SIZE).then_some(Frame {
+        let frame = CLASSES.get(usize::from(first_byte & 7)).map(|&class| Frame {
             class,
             packet_id,
             packet_size,
             offset,
             bytes,
-        })
+        });
+        (offset + size <= packet_size && packet_size <= MAX_PACKET_SIZE).then_some(frame)
     })
+    .flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frame_of_an_unknown_class_does_not_hide_the_next_frame() {
+        let mut input = vec![WHOLE_FRAME + 7, 2, 0, 1, 1, FRAGMENT_FRAME + 7, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 1];
+        write_whole_frame(&mut input, Class::Control, b"known");
+        let frames = Vec::from_iter(parse_frames(&input).map(|frame| (frame.class, frame.bytes)));
+        assert_eq!(frames, [(Class::Control, &b"known"[..])]);
+    }
 }

@@ -38,6 +38,7 @@ mod test_support;
 pub mod timeouts;
 pub mod types;
 pub mod verify;
+pub mod version;
 mod votes;
 pub mod wire;
 

@@ -1,9 +1,9 @@
-//! `nuhaven get`, `nuhaven status` and `nuhaven peers`.
+//! `nuhaven get` and `nuhaven status`.
 
 use std::io::{self, IsTerminal};
 
 use anyhow::Result;
-use nuhaven_client::types::{Peer, Status, StreamLine};
+use nuhaven_client::types::{Status, StreamLine};
 use nuhaven_formats::decode_text;
 
 use crate::connection::NodeArguments;
@@ -40,15 +40,6 @@ pub async fn print_status(node: NodeArguments, json: bool) -> Result<()> {
     if json { print_json(&status) } else { print_text(&format_status(&status)) }
 }
 
-pub async fn print_peers(node: NodeArguments, json: bool) -> Result<()> {
-    let list = node.connect()?.get_peers().await?;
-    if json {
-        return print_json(&list);
-    }
-    let heading = ["ID", "NAME", "RESPONSIVE", "IDLE", "ROUND TRIP", "ROLES"].map(String::from);
-    print_text(&format_table([heading].into_iter().chain(list.peers.iter().map(format_peer))))
-}
-
 fn format_status(status: &Status) -> String {
     let Status { sample, buffers, storage, .. } = status;
     let mut rows = vec![
@@ -72,18 +63,4 @@ fn format_status(status: &Status) -> String {
     rows.extend(status.problems.iter().map(|problem| ("problem", format!("{}: {}", problem.kind, problem.detail))));
     rows.extend(storage.error.clone().map(|error| ("storage error", error)));
     format_table(rows.into_iter().map(|(label, value)| [label.to_owned(), value]))
-}
-
-fn format_peer(peer: &Peer) -> [String; 6] {
-    let format_duration = |milliseconds: Option<u64>| milliseconds.map_or("-".into(), |value| format!("{value} ms"));
-    let roles =
-        [(peer.in_sample, "sample"), (peer.subscriber, "subscriber"), (peer.parent, "parent"), (peer.child, "child")];
-    [
-        peer.member_id.to_string(),
-        peer.name.clone(),
-        if peer.responsive { "yes" } else { "no" }.into(),
-        format_duration(peer.idle_ms),
-        format_duration(peer.round_trip_ms),
-        roles.into_iter().filter_map(|(has_role, role)| has_role.then_some(role)).collect::<Vec<_>>().join(", "),
-    ]
 }

@@ -11,6 +11,7 @@ mod operate;
 mod outbox;
 mod output;
 mod params;
+mod peers;
 mod publish;
 mod receipts;
 mod record;
@@ -73,8 +74,8 @@ enum Command {
     Verify(verify::Arguments),
     /// Show a node's state, lag, sample health and buffers.
     Status(connection::NodeArguments),
-    /// List the members that a node exchanges packets with.
-    Peers(connection::NodeArguments),
+    /// List the members that a node exchanges packets with, and their releases.
+    Peers(peers::Arguments),
     /// List each member's recent traffic against its reserved rate, the heaviest first.
     Senders(connection::NodeArguments),
     /// Check a node's configuration.
@@ -115,7 +116,7 @@ fn main() -> ExitCode {
         Command::Outbox(arguments) => block_on(outbox::run(arguments, json)),
         Command::Verify(arguments) => block_on(verify::run(arguments, json)),
         Command::Status(node) => block_on(inspect::print_status(node, json)),
-        Command::Peers(node) => block_on(inspect::print_peers(node, json)),
+        Command::Peers(arguments) => block_on(peers::print_peers(arguments, json)),
         Command::Senders(node) => block_on(senders::print_senders(node, json)),
         Command::Roster(command) => roster::run(command, json),
         Command::Params(arguments) => params::run(arguments, json),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nuhaven_proto::types::Class;
+use nuhaven_proto::version::Version;
 use smallvec::SmallVec;
 
 use crate::Config;
@@ -48,10 +49,17 @@ pub struct Session {
     timing_response_limit: RateLimit,
     /// The time of the last authenticated datagram.
     pub last_received: Duration,
+    pub peer_version: Version,
 }
 
 impl Session {
-    pub fn new(context: &Context, cipher: Cipher, route: Route, round_trip_time: Duration) -> Box<Self> {
+    pub fn new(
+        context: &Context,
+        cipher: Cipher,
+        peer_version: Version,
+        route: Route,
+        round_trip_time: Duration,
+    ) -> Box<Self> {
         let (path_mtu, liveness) = (PathMtu::new(context.mtu), Liveness::new(context.now, round_trip_time));
         Box::new(Self {
             channel: Channel { cipher, route, path_mtu, liveness },
@@ -64,6 +72,7 @@ impl Session {
             next_unsequenced_id: 0,
             timing_response_limit: RateLimit::default(),
             last_received: context.now,
+            peer_version,
         })
     }
 

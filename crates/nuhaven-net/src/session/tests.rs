@@ -24,7 +24,11 @@ impl Fixture {
     fn new() -> Self {
         let (context, [cipher, _]) = (create_test_context(), create_ciphers());
         let route = Route { address: ([127, 0, 0, 1], 1).into(), local_ip: None };
-        Self { session: Session::new(&context, cipher, route, Duration::ZERO), context, queues: PeerQueues::default() }
+        Self {
+            session: Session::new(&context, cipher, context.identity.version, route, Duration::ZERO),
+            context,
+            queues: PeerQueues::default(),
+        }
     }
 
     /// Queues a packet, and runs the timers and one turn a millisecond later.

@@ -104,14 +104,16 @@ fn initiation_or_rejection_with_another_wire_version_is_reported() {
         (5, true),
         (6, false),
         (6, true),
-        (8, false),
-        (8, true),
+        (7, false),
+        (7, true),
+        (9, false),
+        (9, true),
     ] {
         let mut network = Network::new(2, Config::default(), 0);
         network.endpoints.remove(&1);
         assert!(!network.try_delivery(0, 1, 100));
         let initiation = network.lock_medium().log[0].clone();
-        let rejection = [&[version << 4 | 3, 1, 0], &initiation.bytes[59..]].concat();
+        let rejection = [&[version << 4 | 3, 1, 0], &initiation.bytes[67..]].concat();
         let mut bytes = if version == 1 { VERSION_1_INITIATION.to_vec() } else { rejection };
         *bytes.last_mut().unwrap() ^= u8::from(is_forged);
         let datagram = Datagram { source: get_address(1), destination: get_address(0), bytes };

@@ -12,3 +12,4 @@ mod path_mtu;
 mod sessions;
 mod slow_links;
 mod uplink_rate;
+mod versions;

@@ -148,7 +148,7 @@ fn handshake_floods_are_limited_without_starving_the_named_member() {
     // Each of the 50 initiations with a wrong key gets a rejection, which needs no key exchange.
     let count_datagrams =
         |size| network.lock_medium().log.iter().filter(|datagram| datagram.bytes.len() == size).count();
-    assert_eq!((count_datagrams(75), count_datagrams(53), network.get_counters(0).sent.datagrams), (9, 50, 59));
+    assert_eq!((count_datagrams(83), count_datagrams(53), network.get_counters(0).sent.datagrams), (9, 50, 59));
     network.assert_delivery(1, 0, 2 * ROUND_TRIP_MILLIS);
 }
 

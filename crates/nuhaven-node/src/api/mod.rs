@@ -13,6 +13,7 @@ mod lookup;
 mod messages;
 mod openapi;
 mod outbox;
+mod peers;
 mod pool;
 mod problem;
 mod publish;
@@ -122,7 +123,7 @@ pub fn create_router(
         .route("/v1/feeds/current.geojson", get(feeds::get_map_feed))
         .route("/v1/checkpoint", get(deliveries::get_checkpoint))
         .route("/v1/status", get(status::get_status))
-        .route("/v1/peers", get(status::list_peers))
+        .route("/v1/peers", get(peers::list_peers))
         .route("/v1/senders", get(senders::list_senders))
         .route("/v1/evidence", get(status::list_evidence))
         .route("/v1/roster", get(roster::get_roster).put(roster::apply_roster))

@@ -33,7 +33,7 @@ use super::{auth, deliveries, documents, feeds, messages, outbox, publish, roste
         feeds::get_alert_feed,
         feeds::get_map_feed,
         status::get_status,
-        status::list_peers,
+        super::peers::list_peers,
         senders::list_senders,
         status::list_evidence,
         roster::get_roster,

@@ -15,8 +15,8 @@ use super::request::{NoQuery, Query};
 use super::{Api, ApiError, ApiResult, Caller, check_storage, run_blocking, wait_until_durable};
 
 const ROSTER_LIMIT: BodyLimit = BodyLimit { name: "roster", max_size: MAX_ROSTER_SIZE };
-/// The time for which members that were not known to be ready may answer a probe.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time for which members may answer a probe.
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Get the current roster
 #[utoipa::path(get, path = "/v1/roster", responses((status = 200, body = types::Roster, description = "The roster")))]

@@ -1,6 +1,6 @@
-//! Status, peers, evidence, health checks and metrics.
+//! Status, evidence, health checks and metrics.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -8,8 +8,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use nuhaven_client::SubscriptionOptions;
 use nuhaven_client::types::{
-    Buffers, Evidence, EvidenceList, NodeMode, NodeState, Peer, PeerList, SampleStatus, SignedHeader, Status,
-    StorageStatus,
+    Buffers, Evidence, EvidenceList, NodeMode, NodeState, SampleStatus, SignedHeader, Status, StorageStatus,
 };
 use nuhaven_proto::engine::Mode;
 use nuhaven_proto::message::Header;
@@ -24,26 +23,6 @@ use crate::stream::encode::{get_member_name, to_timestamp};
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status, description = "The status")))]
 pub async fn get_status(State(api): State<Arc<Api>>, _: NoQuery) -> ApiResult<Json<Status>> {
     Ok(Json(describe_status(&api, &api.handle.get_snapshot().await?)))
-}
-
-/// List the peers that this node exchanges votes or payloads with
-#[utoipa::path(get, path = "/v1/peers", responses((status = 200, body = PeerList, description = "The peers")))]
-pub async fn list_peers(State(api): State<Arc<Api>>, _: NoQuery) -> ApiResult<Json<PeerList>> {
-    let peers = api.handle.call(|event_loop| event_loop.engine().list_peers()).await?;
-    let roster = api.handle.get_roster();
-    let to_millis = |duration: Duration| duration.as_millis() as u64;
-    let peers = peers.into_iter().map(|peer| Peer {
-        name: get_member_name(&roster, peer.member).into_owned(),
-        member_id: peer.member.0,
-        in_sample: peer.is_in_sample,
-        subscriber: peer.is_subscriber,
-        parent: peer.is_source,
-        child: peer.is_recipient,
-        responsive: peer.is_responsive,
-        idle_ms: peer.idle_time.map(to_millis),
-        round_trip_ms: peer.round_trip_time.map(to_millis),
-    });
-    Ok(Json(PeerList { peers: peers.collect() }))
 }
 
 /// List proofs of equivocation

@@ -99,6 +99,10 @@ impl EventLoop {
         self.protocol.engine()
     }
 
+    pub fn endpoint(&mut self) -> &mut Endpoint {
+        &mut self.endpoint
+    }
+
     pub fn now(&self) -> Now {
         self.now
     }

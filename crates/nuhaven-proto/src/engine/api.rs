@@ -140,6 +140,7 @@ pub struct Counters {
     pub resent_messages: u64,
     pub invalid_signatures: u64,
     pub malformed_packets: u64,
+    pub unknown_packets: u64,
     pub refused_requests: u64,
     pub background_reads: u64,
     pub skipped_pushes: u64,
@@ -171,4 +172,11 @@ pub struct PeerStatus {
     /// Time since the last packet from this peer.
     pub idle_time: Option<Duration>,
     pub round_trip_time: Option<Duration>,
+}
+
+impl PeerStatus {
+    /// Returns whether this node exchanges votes or shards with the member.
+    pub fn has_role(&self) -> bool {
+        self.is_in_sample || self.is_subscriber || self.is_source || self.is_recipient
+    }
 }

@@ -361,6 +361,8 @@ impl Engine {
         };
         let now = self.now.monotonic;
         match packet {
+            // It costs no work, so it does not count toward the allowance for the peer's requests.
+            Packet::Unknown => self.counters.unknown_packets += 1,
             Packet::MergedFrame(_) | Packet::Answers(_) | Packet::Chains(_)
                 if !self.confirmation.is_confirmed()
                     && !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}

@@ -150,7 +150,7 @@ impl Engine {
         problems.into_iter().flatten().collect()
     }
 
-    /// Lists the members that this node exchanges votes or shards with.
+    /// Lists the other active members.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
         let (now, members) = (self.now.monotonic, self.rosters.current().roster().active_ids());
         let statuses = members.filter(|&member| member != self.member_id).map(|member| {
@@ -166,6 +166,6 @@ impl Engine {
                 round_trip_time: self.liveness.get_round_trip_time(member),
             }
         });
-        statuses.filter(|peer| peer.is_in_sample || peer.is_subscriber || peer.is_source || peer.is_recipient).collect()
+        statuses.collect()
     }
 }

@@ -1,4 +1,4 @@
-//! Packets between members. The transport handshake binds the wire format version.
+//! Packets between members. The transport handshake negotiates the wire version.
 //!
 //! [`Class::Vote`](crate::types::Class::Vote) carries a [`Frame`], [`Class::Control`](crate::types::Class::Control) a
 //! [`Packet`] in the `postcard` encoding, the inject class an [`Offer`], the shard class [`ShardEntries`], and the
@@ -35,6 +35,8 @@ pub const MAX_STABILITY_SLOTS: usize = 64;
 /// Bounds the parts of one searched range in [`Packet::Holdings`].
 pub const MAX_HELD_RUNS: usize = 8;
 
+/// A variant's index is its kind on the wire, so a new variant goes directly before `Unknown`. Decoding ignores the bytes
+/// after the last field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Packet {
     Probe(Probe),
@@ -77,6 +79,9 @@ pub enum Packet {
     StabilityReports(Vec<ChainReport>),
     Receipt(ReceiptPacket),
     State(Box<crate::current_state::StatePacket>),
+    /// Any kind of a later release. Its content is not read.
+    #[serde(other)]
+    Unknown,
 }
 
 impl Packet {
@@ -220,4 +225,20 @@ pub struct SlotRange {
 pub struct SlotRanges {
     pub nonce: u32,
     pub ranges: Vec<SlotRange>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_kinds_and_appended_fields_are_skipped() {
+        let first_unknown_kind = Packet::Unknown.encode();
+        for kind in [&first_unknown_kind[..], &[0x7f], &[0xff, 0xff, 0x03]] {
+            assert_eq!(Packet::decode(&[kind, &[0xff; 1000]].concat()), Some(Packet::Unknown));
+        }
+        let packet = Packet::Probe(Probe { nonce: 1, roster: RosterSummary::default(), stream: 2 });
+        assert_eq!(Packet::decode(&[&packet.encode()[..], b"field"].concat()), Some(packet.clone()));
+        assert_eq!(Packet::decode(&packet.encode()[..3]), None);
+    }
 }

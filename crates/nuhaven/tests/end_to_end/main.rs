@@ -21,6 +21,7 @@ mod key_horizon;
 mod lifecycle;
 mod outbox;
 mod outputs;
+mod peers;
 mod receipts;
 mod roster_fork;
 mod search;
