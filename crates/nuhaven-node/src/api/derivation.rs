@@ -186,7 +186,7 @@ impl Search<'_> {
             return Ok(());
         }
         let (state, filter) = (self.api.state.clone(), self.create_filter(sender));
-        let mut entries = self.api.handle.read_log(move || state.select_entries(&filter, 0)).await?.entries;
+        let mut entries = self.api.handle.read_log(move || state.select_entries(&filter, 0, false)).await?.entries;
         while !self.is_finished()
             && let Some(entry) = entries.pop()
         {

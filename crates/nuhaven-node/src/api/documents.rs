@@ -14,6 +14,7 @@ use nuhaven_proto::message::PayloadEncoding;
 use nuhaven_store::Delivery;
 use tokio::sync::Semaphore;
 
+use super::lookup::find_content;
 use super::messages::respond_with_delivery;
 use super::request::{NoQuery, PathId};
 use super::{Api, ApiError, ApiResult, run_blocking};
@@ -80,7 +81,7 @@ impl Parser {
     ),
 )]
 pub async fn get_features(State(api): State<Arc<Api>>, PathId(id): PathId, _: NoQuery) -> ApiResult<Response> {
-    respond_with_delivery(&api, id, true, async |_, delivery| {
+    respond_with_delivery(&api, id, find_content(&api, id).await?, async |_, delivery| {
         let json = api.reader_parser.parse_source(Source::from(&delivery), |_, document| {
             let document = document?.ok_or("the payload is not CAP 1.2, CAP 1.1 or GeoJSON")?;
             Ok::<_, String>(document.into_features().to_string())

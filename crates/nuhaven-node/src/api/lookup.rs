@@ -61,6 +61,18 @@ pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiRe
     }
 }
 
+/// Also finds a prefetched entry of the current state, so a response may show its content but must state no delivery.
+pub async fn find_content(api: &Api, id: MessageId) -> ApiResult<Found> {
+    match find_message(api, id, true).await {
+        Err(error) if ["recovering", "unknown_message"].contains(&error.0.code.as_str()) => {
+            let state = api.state.clone();
+            let entry = api.handle.read_log(move || state.read_prefetched_by_id(id)).await?;
+            entry.map(|(cursor, delivery)| Found::Delivered(cursor, delivery)).ok_or(error)
+        }
+        result => result,
+    }
+}
+
 /// Lets a ready node learn which updates its member has published, so that its answer is final. It may not succeed.
 pub async fn wait_for_fence(api: &Api) -> ApiResult<()> {
     let is_fencing = |engine: &mut Engine| {

@@ -11,7 +11,7 @@ use nuhaven_proto::types::MessageId;
 use nuhaven_store::{Cursor, Delivery};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
-use super::lookup::{Found, create_pruned_error, create_recovering_error, find_message};
+use super::lookup::{Found, create_pruned_error, create_recovering_error, find_content, find_message};
 use super::outbox::create_receipt;
 use super::publish::respond_with_receipt;
 use super::request::{NoQuery, PathId, Query};
@@ -44,7 +44,7 @@ pub async fn get_message(State(api): State<Arc<Api>>, PathId(id): PathId, mut qu
             Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
         }
     };
-    respond_with_delivery(&api, id, with_payload, async |cursor, delivery| {
+    respond_with_delivery(&api, id, find_message(&api, id, with_payload).await?, async |cursor, delivery| {
         api.handle.read_memory_or_log(write_record(api.clone(), cursor, delivery)).await
     })
     .await
@@ -62,7 +62,7 @@ pub async fn get_message(State(api): State<Arc<Api>>, PathId(id): PathId, mut qu
     ),
 )]
 pub async fn get_payload(State(api): State<Arc<Api>>, PathId(id): PathId, _: NoQuery) -> ApiResult<Response> {
-    respond_with_delivery(&api, id, true, async |_, delivery| {
+    respond_with_delivery(&api, id, find_content(&api, id).await?, async |_, delivery| {
         let (values, mut content) = (delivery.header.attribute_values(), delivery.payload.unwrap_or_default());
         if let encoding @ Some(_) = values.payload_encoding {
             let result = run_blocking(move || expand_payload(&content, encoding).map(Cow::into_owned)).await;
@@ -96,10 +96,10 @@ fn format_content_disposition(file_name: Option<&str>) -> String {
 pub async fn respond_with_delivery(
     api: &Api,
     id: MessageId,
-    with_payload: bool,
+    found: Found,
     create_response: impl AsyncFnOnce(Cursor, Delivery) -> ApiResult<Response>,
 ) -> ApiResult<Response> {
-    Ok(match find_message(api, id, with_payload).await? {
+    Ok(match found {
         Found::Delivered(cursor, delivery) => create_response(cursor, delivery).await?,
         // The data directory may be a backup from before the update was saved.
         Found::Unsaved(entry, _)

@@ -9,6 +9,7 @@ use nuhaven_client::types::{DeliveryReceipts, Receipt};
 use nuhaven_proto::engine::{SurveyError, SurveyResult};
 use nuhaven_proto::types::{MemberId, MessageRef};
 
+use super::lookup::find_message;
 use super::messages::respond_with_delivery;
 use super::request::{NoQuery, PathId};
 use super::{Api, ApiError, ApiResult, check_storage};
@@ -28,7 +29,7 @@ const RESULT_POLL_INTERVAL: Duration = Duration::from_millis(25);
     ),
 )]
 pub async fn get_receipts(State(api): State<Arc<Api>>, PathId(id): PathId, _: NoQuery) -> ApiResult<Response> {
-    respond_with_delivery(&api, id, false, async |_, delivery| {
+    respond_with_delivery(&api, id, find_message(&api, id, false).await?, async |_, delivery| {
         let SurveyResult { delivered, missing, unreachable } = run_survey(&api, delivery.header.origin()).await?;
         let roster = api.handle.get_roster();
         let list_names = |members: Vec<MemberId>| {

@@ -55,14 +55,15 @@ impl EntryReader {
         let stream_lease = api.streams.acquire_lease(&caller)?;
         // The node must be current before the selection, which then has all that it had delivered.
         let (heartbeat, unix_micros) = (api.handle.get_heartbeat(), api.clock.now().unix_micros);
+        let is_behind = !SubscriptionOptions::default().is_healthy(heartbeat.state, heartbeat.lag_ms);
         let (state, shared_filter) = (api.state.clone(), filter.clone());
         let StateSelection { cursor, entries, incomplete_senders } =
-            api.handle.read_log(move || state.select_entries(&shared_filter, unix_micros)).await?;
-        let cause = describe_incompleteness(&api, heartbeat, &incomplete_senders);
+            api.handle.read_log(move || state.select_entries(&shared_filter, unix_micros, is_behind)).await?;
+        let cause = describe_incompleteness(&api, is_behind.then_some(heartbeat), &incomplete_senders);
         if let Some(cause) = cause.as_ref().filter(|_| !is_provisional) {
             let detail = format!(
                 "the current state is incomplete, because {cause}; retry, ask another node, or pass provisional=true for \
-                 the entries that this node has"
+                 the entries that this node has, which it fetches before other history"
             );
             return Err(ApiError::new(503, "state_incomplete", detail));
         }
@@ -117,8 +118,9 @@ impl EntryReader {
     }
 }
 
-fn describe_incompleteness(api: &Api, Heartbeat { state, lag_ms }: Heartbeat, senders: &[MemberId]) -> Option<String> {
-    if !SubscriptionOptions::default().is_healthy(state, lag_ms) {
+/// `heartbeat` is present if the node is behind.
+fn describe_incompleteness(api: &Api, heartbeat: Option<Heartbeat>, senders: &[MemberId]) -> Option<String> {
+    if let Some(Heartbeat { state, lag_ms }) = heartbeat {
         return Some(format!("the node is in state {} with a lag of {lag_ms} ms", state.as_str()));
     }
     let roster = api.handle.get_roster();

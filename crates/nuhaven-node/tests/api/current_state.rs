@@ -137,6 +137,48 @@ fn pruned_entry_is_served_cited_and_cancelled_also_by_its_wiped_sender() {
 }
 
 #[test]
+fn wiped_and_returning_nodes_show_the_newest_entries_before_their_backlog() {
+    let mut network = Network::start(10, |_| {});
+    let [unchanged, _, closed] = ["shelter/1", "road/9", "bridge/2"]
+        .map(|subject| publish_update(&network.nodes[0], &format!("subject={subject}")));
+    network.nodes[9].wait_for_delivery(&closed);
+    network.nodes[8..].iter_mut().for_each(Node::stop);
+    network.nodes[8].file_system.remove_all_files();
+    let hub = &network.nodes[0];
+    publish_update(hub, "subject=order/1");
+    for _ in 0..400 {
+        assert!(hub.post("/v1/messages?timeout_ms=0").body(vec![0; 65_536]).send().unwrap().status().is_success());
+    }
+    publish_update(hub, "subject=road/9&cancel=true");
+    let [reopened, order] = ["subject=bridge/2&priority=important", "subject=order/1&priority=urgent"]
+        .map(|query| publish_update(hub, query));
+    network.nodes[..8].iter().for_each(|node| node.wait_for_delivery(&order));
+    // The backlog now takes over a minute.
+    let restart_holders = |network: &mut Network, uplink_mbit| {
+        for node in &mut network.nodes[..8] {
+            node.stop();
+            node.config.network.uplink_mbit = uplink_mbit;
+            node.start();
+        }
+    };
+    restart_holders(&mut network, 0.5);
+    network.nodes[8..].iter_mut().for_each(Node::start);
+    let expected = [unchanged, reopened, order];
+    for node in &network.nodes[8..] {
+        wait_until("the newest entries", || read_state(node, "provisional=true") == expected);
+        let payload = node.get(&format!("/v1/messages/{}/payload", expected[2])).expect_status(200).text().unwrap();
+        assert_eq!(payload, "subject=order/1&priority=urgent");
+        node.get(&format!("/v1/messages/{}", expected[2])).expect_problem(503, "recovering");
+        node.get("/v1/state").expect_problem(503, "state_incomplete");
+    }
+    restart_holders(&mut network, 0.0);
+    for node in &network.nodes[8..] {
+        node.wait_for_status("/v1/state", 200);
+        assert_eq!(read_state(node, ""), expected);
+    }
+}
+
+#[test]
 fn sender_refuses_what_exceeds_its_limit_and_counts_its_outbox() {
     let mut network = Network::start(4, |_| {});
     let roster = network.create_second_roster(|draft| draft.members[0].reserved_bytes_per_second = Some(1000));

@@ -1,11 +1,12 @@
-//! Fetches the entries of the missing ranges, in rounds. A round asks the sample to list a page of them, pulls the
-//! entries that the listings prove, and hands them to the store.
+//! Fetches the entries of the prefetch's ranges and of the missing ranges, in rounds. A round asks the sample to list a
+//! page of them, pulls the entries that the listings prove, and hands them to the store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::prefetch::Prefetch;
 use super::tally::{Decision, decide_range, is_valid_listing};
 use super::*;
 use crate::flow::Timer;
@@ -27,6 +28,7 @@ const MAX_ROUND_BYTES: u64 = 4 << 20;
 
 pub struct FetchContext<'a> {
     pub now: Duration,
+    pub is_ready: bool,
     pub store: &'a mut dyn StateStore,
     pub samples: &'a Samples,
     pub recorded: &'a RecordedUpdates,
@@ -34,6 +36,9 @@ pub struct FetchContext<'a> {
 
 pub struct Fetch {
     verifier: Box<dyn Verifier>,
+    pub prefetch: Prefetch,
+    /// Those of the round, if it belongs to the prefetch.
+    prefetch_ranges: Vec<MissingRange>,
     phase: Phase,
     /// Identifies the round.
     nonce: u32,
@@ -78,9 +83,11 @@ fn to_reference(range: &MissingRange, entry: &ListedEntry) -> MessageRef {
 }
 
 impl Fetch {
-    pub fn new(verifier: Box<dyn Verifier>, nonce: u32) -> Self {
+    pub fn new(verifier: Box<dyn Verifier>, nonce: u32, is_log_empty: bool) -> Self {
         Self {
             verifier,
+            prefetch: Prefetch::new(is_log_empty),
+            prefetch_ranges: Vec::new(),
             phase: Phase::Idle(Duration::ZERO),
             nonce,
             timeout: MIN_TIMEOUT,
@@ -145,7 +152,12 @@ impl Fetch {
     }
 
     fn start_round(&mut self, context: &mut FetchContext<'_>) -> Phase {
-        let ranges = context.store.list_missing_ranges(self.next_sender, MAX_QUERY_RANGES);
+        self.prefetch_ranges = self.prefetch.list_ranges(self.next_sender, MAX_QUERY_RANGES);
+        let ranges = if self.prefetch_ranges.is_empty() && context.is_ready {
+            context.store.list_missing_ranges(self.next_sender, MAX_QUERY_RANGES)
+        } else {
+            self.prefetch_ranges.clone()
+        };
         let Some(last_range) = ranges.last() else {
             self.failed_sources.clear();
             return Phase::Idle(context.now + COUNT_INTERVAL);
@@ -164,7 +176,7 @@ impl Fetch {
             return Phase::Listing(query);
         }
         let is_committee_late = age >= COMMITTEE_TIMEOUT;
-        let is_log_behind = query.count_listings(context);
+        let is_log_behind = query.count_listings(context, !self.prefetch_ranges.is_empty());
         let is_decided = |(_, decision): &(usize, Option<Decision>)| {
             decision.as_ref().is_some_and(|decision| !decision.is_contested || is_committee_late)
         };
@@ -192,20 +204,24 @@ impl Fetch {
         if !pulls.running.is_empty() {
             return Phase::Pulling(pulls);
         }
-        let ranges = pulls.into_fetched_ranges();
+        let (ranges, is_prefetch) = (pulls.into_fetched_ranges(), !self.prefetch_ranges.is_empty());
+        if is_prefetch {
+            self.prefetch.finish_round(context.now, &self.prefetch_ranges, &ranges);
+        }
         if ranges.is_empty() {
             self.timeout = MAX_TIMEOUT.min(2 * self.timeout);
             return Phase::Idle(context.now + COMMITTEE_TIMEOUT);
         }
         self.timeout = MIN_TIMEOUT;
-        context.store.start_job(StateJob::Apply(ranges));
+        context.store.start_job(if is_prefetch { StateJob::ApplyPrefetched(ranges) } else { StateJob::Apply(ranges) });
         Phase::Applying
     }
 }
 
 impl Query {
     /// Returns whether a listing waits for this node's log, which lacks an update that may have removed an entry from it.
-    fn count_listings(&mut self, context: &FetchContext<'_>) -> bool {
+    /// None waits in a prefetch, whose result is provisional.
+    fn count_listings(&mut self, context: &FetchContext<'_>, is_prefetch: bool) -> bool {
         let (listing_size, mut is_log_behind) = (get_listing_size(self.ranges.len()), false);
         for (index, (range, (listing_count, decision))) in self.ranges.iter().zip(&mut self.counts).enumerate() {
             let end = context.recorded.get_chains(range.first.sender).last().map_or(Seq(0), |chain| chain.last.seq);
@@ -214,7 +230,8 @@ impl Query {
             let get_listing = |member| self.replies.get(&member)?.as_ref()?[index].as_ref();
             let listings =
                 context.samples.voters().iter().filter_map(|&voter| Some((voter, get_listing(voter.member)?)));
-            let (listings, early): (Vec<_>, Vec<_>) = listings.partition(|(_, listing)| listing.end <= end);
+            let (listings, early): (Vec<_>, Vec<_>) =
+                listings.partition(|(_, listing)| is_prefetch || listing.end <= end);
             is_log_behind |= !early.is_empty();
             if std::mem::replace(listing_count, listings.len()) != listings.len() {
                 *decision = decide_range(context.samples, range, listing_size, &listings);

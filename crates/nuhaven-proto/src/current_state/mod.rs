@@ -3,23 +3,26 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `component` | Takes the engine's inputs |
 //! | `limit` | Each member's share of the state, which its own node enforces |
 //! | `fetch`, `tally` | Fetches the entries that a gap has skipped, and counts the sample's listings of them |
+//! | `prefetch` | Plans the fetch of the entries in a backlog, before their records |
 //! | `server` | Queues the requests of other members' fetches |
 
+mod component;
 mod fetch;
 mod limit;
+mod prefetch;
 mod server;
 mod tally;
 #[cfg(test)]
 mod tests;
 
 use bytes::Bytes;
-pub(crate) use fetch::{Fetch, FetchContext};
-pub(crate) use limit::{OwnChange, OwnUsage};
+pub(crate) use component::CurrentState;
+pub(crate) use limit::OwnChange;
 pub use limit::{StateSize, compute_limit};
 use serde::{Deserialize, Serialize};
-pub(crate) use server::Server;
 
 use crate::message::Message;
 use crate::roster::RosterHistory;
@@ -43,6 +46,7 @@ pub trait StateStore: Send {
     /// Lists the ranges of up to `max_count` incomplete senders, from `first_sender` on and then from the first member.
     fn list_missing_ranges(&self, first_sender: MemberId, max_count: usize) -> Vec<MissingRange>;
 
+    /// A prefetched entry counts too.
     fn contains_entry(&self, reference: MessageRef) -> bool;
 
     /// The driver passes the result to `Engine::handle_state_result`.
@@ -61,6 +65,8 @@ pub struct SenderUsage {
 pub enum StateJob {
     Answer(StateRequest),
     Apply(Vec<FetchedRange>),
+    /// The ranges are ahead of the log, or may lack entries that an update ahead of it has replaced.
+    ApplyPrefetched(Vec<FetchedRange>),
 }
 
 pub enum StateJobResult {
@@ -90,6 +96,12 @@ pub struct FetchedRange {
     pub messages: Vec<Message>,
     /// Too few members have the range, so these are only the entries that enough of them still hold.
     pub is_partial: bool,
+}
+
+impl FetchedRange {
+    pub fn find_message(&self, reference: MessageRef) -> Option<&Message> {
+        self.messages.get(self.messages.binary_search_by_key(&reference, |message| message.header().reference()).ok()?)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

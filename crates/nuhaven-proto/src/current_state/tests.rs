@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
+use super::fetch::{Fetch, FetchContext};
 use super::*;
 use crate::message::{AttributeValues, Content, Draft};
 use crate::recorded::RecordedUpdates;
@@ -61,11 +62,17 @@ fn run_fetch(mut respond: impl FnMut(usize, &StateRequest) -> Option<StateReply>
     let rosters = RosterHistory::new(create_signed_roster(MEMBER_COUNT), &[]).unwrap();
     let (samples, recorded) = (Samples::new(&create_key(0), rosters.current().roster()), RecordedUpdates::default());
     let ranks = BTreeMap::from_iter(samples.voters().iter().enumerate().map(|(rank, voter)| (voter.member, rank)));
-    let (mut fetch, (sender, jobs)) = (Fetch::new(Box::new(BatchVerifier::new([0; 32])), 0), channel());
+    let (mut fetch, (sender, jobs)) = (Fetch::new(Box::new(BatchVerifier::new([0; 32])), 0, false), channel());
     let mut store = EmptyStore(sender);
     (0..600).find_map(|step| {
         let now = Duration::from_millis(100 * step);
-        fetch.advance_round(&mut FetchContext { now, store: &mut store, samples: &samples, recorded: &recorded });
+        fetch.advance_round(&mut FetchContext {
+            now,
+            is_ready: true,
+            store: &mut store,
+            samples: &samples,
+            recorded: &recorded,
+        });
         for (peer, nonce, request) in std::mem::take(&mut fetch.requests) {
             respond(ranks[&peer], &request)
                 .into_iter()

@@ -1,101 +1,53 @@
-//! Routes between the store of the current state, the outbox and the fetches of this node and of other members.
+//! Routes between the current state, the outbox and the other members.
 
 use rand::RngExt;
 
 use super::{Engine, NodeState, OutboxEntry, PublishError, PublishRequest, UpdateState};
-use crate::current_state::{
-    Fetch, FetchContext, OwnChange, OwnUsage, Server, StateJob, StateJobResult, StatePacket, StateStore,
-};
+use crate::current_state::{CurrentState, OwnChange, StateJobResult, StatePacket, StateStore};
 use crate::flow::Allowances;
-use crate::message::Header;
-use crate::types::{Class, MemberId, Transmit};
+use crate::types::MemberId;
 use crate::verify::Verifier;
-use crate::wire::Packet;
-
-pub(super) struct CurrentState {
-    store: Box<dyn StateStore>,
-    /// The current and the highest missing version of the rosters that the store has.
-    roster_versions: (u16, Option<u16>),
-    own_usage: OwnUsage,
-    fetch: Fetch,
-    server: Server,
-}
-
-impl CurrentState {
-    pub fn is_idle(&self) -> bool {
-        self.fetch.is_idle() && self.server.is_idle()
-    }
-
-    pub fn handle_own_delivery(&mut self, header: &Header) {
-        self.own_usage.handle_delivery(self.store.as_ref(), header);
-    }
-
-    pub fn record_own_change(&mut self, change: OwnChange) {
-        self.own_usage.record_change(change);
-    }
-}
 
 impl Engine {
     /// Call it before any input. Without a store, the engine enforces no limit on subjects and serves no entries.
-    pub fn attach_state_store(&mut self, mut store: Box<dyn StateStore>, verifier: Box<dyn Verifier>) {
-        store.set_rosters(&self.rosters);
-        self.current_state = Some(CurrentState {
-            store,
-            roster_versions: (self.rosters.current_version(), self.rosters.find_missing_version()),
-            own_usage: OwnUsage::default(),
-            fetch: Fetch::new(verifier, self.rng.random()),
-            server: Server::default(),
-        });
+    pub fn attach_state_store(&mut self, store: Box<dyn StateStore>, verifier: Box<dyn Verifier>) {
+        let (nonce, is_log_empty) = (self.rng.random(), self.broadcast.frontier().chains().next().is_none());
+        self.current_state =
+            Some(CurrentState::new(self.member_id, &self.rosters, store, verifier, nonce, is_log_empty));
     }
 
     /// Takes the result of a [`StateStore::start_job`].
     pub fn handle_state_result(&mut self, result: StateJobResult) {
-        let Some(state) = &mut self.current_state else { return };
-        let StateJobResult::Answered(reply) = result else { return state.fetch.handle_applied() };
-        let Some(((peer, nonce), reply)) = state.server.finish_request().zip(reply) else { return };
-        if peer == self.member_id {
-            return state.fetch.handle_reply(&self.rosters, peer, nonce, reply);
-        }
-        let bytes = Packet::State(Box::new(StatePacket::Reply(nonce, reply))).encode();
-        state.server.charge_reply(bytes.len());
-        self.output.transmits.push(Transmit { peer, class: Class::Control, bytes });
+        let reply = self.current_state.as_mut().and_then(|state| state.handle_job_result(&self.rosters, result));
+        self.output.transmits.extend(reply);
     }
 
     /// This node's own requests bound the work for a reply.
     pub(super) fn handle_state_packet(&mut self, peer: MemberId, packet: StatePacket, size: usize) {
         let is_allowed =
             matches!(packet, StatePacket::Reply(..)) || self.try_charge(peer, Allowances::PACKET_COST + size);
-        let Some(state) = self.current_state.as_mut().filter(|_| is_allowed) else { return };
-        match packet {
-            StatePacket::Request(nonce, request) => state.server.handle_request(peer, nonce, request),
-            StatePacket::Reply(nonce, reply) => state.fetch.handle_reply(&self.rosters, peer, nonce, reply),
+        if let Some(state) = self.current_state.as_mut().filter(|_| is_allowed) {
+            state.handle_packet(&self.rosters, peer, packet);
         }
     }
 
     pub(super) fn poll_current_state(&mut self) {
-        // A recovering node may have an old roster, of which more than a fifth is hostile.
-        let can_fetch = self.state() == NodeState::Ready && self.confirmation.is_confirmed();
-        let (now, Some(state)) = (self.now.monotonic, &mut self.current_state) else { return };
-        let roster_versions = (self.rosters.current_version(), self.rosters.find_missing_version());
-        if std::mem::replace(&mut state.roster_versions, roster_versions) != roster_versions {
-            state.store.set_rosters(&self.rosters);
-            state.fetch.handle_roster_change();
+        let (now, is_ready) = (self.now.monotonic, self.state() == NodeState::Ready);
+        // An unconfirmed roster may be an old one, of which more than a fifth is hostile.
+        let can_fetch = self.confirmation.is_confirmed() && !self.liveness.is_disconnected();
+        let knows_targets = self.recovery.as_ref().is_none_or(|recovery| !recovery.targets().is_empty());
+        let is_lag_due =
+            can_fetch && knows_targets && self.current_state.as_mut().is_some_and(|state| state.poll_lag_check(now));
+        let lag = is_lag_due.then(|| self.get_status().lag);
+        let (Some(state), broadcast) = (&mut self.current_state, &self.broadcast) else { return };
+        state.update_rosters(&self.rosters);
+        if let Some(lag) = lag {
+            state.handle_lag(now, lag, broadcast.list_delivered_elsewhere(), broadcast.recorded());
         }
         if can_fetch {
-            let (samples, recorded) = (self.broadcast.samples(), self.broadcast.recorded());
-            state.fetch.advance_round(&mut FetchContext { now, store: state.store.as_mut(), samples, recorded });
+            state.advance_fetch(now, is_ready, broadcast.samples(), broadcast.recorded());
         }
-        for (peer, nonce, request) in state.fetch.requests.drain(..) {
-            if peer == self.member_id {
-                state.server.handle_request(peer, nonce, request);
-            } else {
-                let bytes = Packet::State(Box::new(StatePacket::Request(nonce, request))).encode();
-                self.output.transmits.push(Transmit { peer, class: Class::Control, bytes });
-            }
-        }
-        if let Some(request) = state.server.poll_request(now, &self.limits) {
-            state.store.start_job(StateJob::Answer(request));
-        }
+        state.poll_requests(now, &self.limits, &mut self.output.transmits);
     }
 
     /// Returns the effect of `request` on the current state, if it has one.
@@ -111,8 +63,7 @@ impl Engine {
             state => OwnChange::new(attributes.decode(), payload_size, timestamp_micros, state != UpdateState::Queued),
         };
         let list_unsaved = || self.publisher.list_entries().into_iter().filter_map(to_change).collect();
-        let member = (&**self.rosters.current().roster(), self.member_id);
-        let result = state.own_usage.check_change(self.now, state.store.as_ref(), member, change, list_unsaved);
+        let result = state.check_own_change(self.now, self.rosters.current().roster(), change, list_unsaved);
         result.map_err(|(size, limit)| PublishError::StateFull { size, limit })
     }
 }

@@ -53,6 +53,7 @@ use rand_chacha::ChaCha12Rng;
 
 use crate::broadcast::Broadcast;
 use crate::config::Limits;
+use crate::current_state::CurrentState;
 use crate::durability::Durability;
 use crate::fence::{Acceptor, Proposer};
 use crate::flow::{Allowances, Pacer, Timer, Traffic, Usage};
@@ -181,7 +182,7 @@ pub struct Engine {
     following: Following,
     transit_delays: TransitDelays,
     recovery: Option<Recovery>,
-    current_state: Option<current_state::CurrentState>,
+    current_state: Option<CurrentState>,
     deferred_queries: DeferredQueries,
     evidence_exchange: EvidenceExchange,
 }
@@ -442,7 +443,7 @@ impl Engine {
                     && self.searches.is_idle()
                     && self.relay.injector.is_idle()))
             && self.responder.is_idle()
-            && self.current_state.as_ref().is_none_or(current_state::CurrentState::is_idle)
+            && self.current_state.as_ref().is_none_or(CurrentState::is_idle)
             && self.relay.is_idle()
             && !self.liveness.has_requests()
             && self.receipts.is_idle(self.now.monotonic);

@@ -64,7 +64,7 @@ pub struct BlockBuilder {
 
 impl BlockBuilder {
     pub fn is_empty(&self) -> bool {
-        self.changes.is_empty()
+        self.changes.is_empty() && self.data.is_empty()
     }
 
     pub fn add_change(&mut self, change: &Change<'_>) {

@@ -5,12 +5,14 @@
 //! | `table`, `entries` | The index, in memory |
 //! | `files` | The changes of the index and the entries' messages, on disk |
 //! | `transaction` | The rules |
+//! | `overlay` | The entries that are ahead of the log |
 //! | `updater` | Reads the log, syncs and compacts |
 //! | `transitions` | What a filtered follower needs to learn that an entry has left its filter |
 //! | `peers` | The engine's view, and the answers to other members' fetches |
 
 mod entries;
 mod files;
+mod overlay;
 mod peers;
 mod table;
 mod transaction;
@@ -89,7 +91,12 @@ impl CurrentState {
 
     /// Call it after the log has grown, and at least once per second, because retention waits for it only for a while.
     pub fn apply_log(&self) -> Result<(), ReadError> {
-        self.use_updater(|updater, _| updater.release_segments())
+        let table = &self.reader.shared.current_table;
+        let reached_senders = table.read().overlay.as_ref().map(|overlay| overlay.list_reached_senders(&self.reader));
+        self.use_updater(|updater, _| {
+            reached_senders.into_iter().for_each(|senders| table.write().release_overlay(senders));
+            updater.release_segments()
+        })
     }
 
     /// Call it at a shutdown, because the next start may prune the whole log.
@@ -98,19 +105,35 @@ impl CurrentState {
     }
 
     /// Selects the entries that have not expired at `unix_micros`. [`Self::read_entries`] checks the rest of `filter`.
-    pub fn select_entries(&self, filter: &Filter, unix_micros: u64) -> Result<StateSelection, ReadError> {
+    ///
+    /// It uses the prefetched entries of the incomplete senders, and with `is_behind` those of all senders.
+    pub fn select_entries(
+        &self,
+        filter: &Filter,
+        unix_micros: u64,
+        is_behind: bool,
+    ) -> Result<StateSelection, ReadError> {
         let filter = IndexFilter::new(filter);
         self.use_updater(|updater, _| {
             let mut selection =
                 StateSelection { cursor: updater.cursor, entries: Vec::new(), incomplete_senders: Vec::new() };
             let table = self.reader.shared.current_table.read();
-            for (&sender, table) in table.senders.iter().filter(|(sender, _)| filter.admits_sender(**sender)) {
-                selection.incomplete_senders.extend(table.status.last_missing.map(|_| sender));
-                let matches = (table.entries.iter_unordered()).filter(|entry| {
-                    unix_micros < entry.expires_micros && filter.admits_entry(&entry.subject, &entry.summary)
-                });
-                let to_selected = |seq, location| SelectedEntry { slot: Slot { sender, seq }, location };
-                selection.entries.extend(matches.map(|entry| to_selected(entry.seq, entry.location)));
+            for (layer_index, layer) in table.iter_layers().enumerate() {
+                for (&sender, sender_table) in layer.senders.iter().filter(|(sender, _)| filter.admits_sender(**sender))
+                {
+                    selection.incomplete_senders.extend(sender_table.status.last_missing.map(|_| sender));
+                    let overlay =
+                        table.overlay.as_ref().filter(|_| is_behind || table.get_missing_range(sender).is_some());
+                    let matches = sender_table.entries.iter_unordered().filter(|entry| {
+                        unix_micros < entry.expires_micros
+                            && filter.admits_entry(&entry.subject, &entry.summary)
+                            && overlay.map_or(layer_index == 0, |overlay| {
+                                layer_index > 0 || !overlay.hides_entry(sender, entry)
+                            })
+                    });
+                    let to_selected = |seq, location| SelectedEntry { slot: Slot { sender, seq }, location };
+                    selection.entries.extend(matches.map(|entry| to_selected(entry.seq, entry.location)));
+                }
             }
             selection.entries.sort_unstable_by_key(|entry| entry.slot);
             Ok(selection)
@@ -153,7 +176,9 @@ impl CurrentState {
         let shared = &self.reader.shared;
         self.use_updater(|updater, rosters| {
             let find_location = |table: &Table| Some(table.senders.get(&slot.sender)?.entries.get(slot.seq)?.location);
-            let Some(location) = ({ find_location(&shared.current_table.read()) }) else { return Ok(None) };
+            let Some(location) = ({ shared.current_table.read().iter_layers().find_map(find_location) }) else {
+                return Ok(None);
+            };
             let bytes = read_range(&*shared.file_system, location.file_number, location.get_range())?;
             let entry = bytes.filter(|bytes| location.is_intact(bytes)).as_ref().and_then(decode_entry);
             if entry.is_none() {
@@ -165,15 +190,23 @@ impl CurrentState {
 
     /// Finds the original of an entry, in time linear in their number. It reads no file, and may lag behind the log.
     pub fn find_by_id(&self, id: MessageId) -> Option<MessageRef> {
-        self.reader.shared.current_table.read().senders.iter().find_map(|(&sender, table)| {
-            let entry = table.entries.iter_unordered().find(|entry| entry.id == id)?;
-            Some(MessageRef { slot: Slot { sender, seq: entry.seq }, id })
-        })
+        self.reader.shared.current_table.read().find_by_id(id)
     }
 
     /// Returns the entry `id`, even if it has expired, and the cursor after its record.
     pub fn read_by_id(&self, id: MessageId) -> Result<Option<(Cursor, Delivery)>, ReadError> {
-        let Some(reference) = self.find_by_id(id) else { return Ok(None) };
+        self.read_reference(self.find_by_id(id))
+    }
+
+    /// Like [`Self::read_by_id`] for an entry that is ahead of the log.
+    pub fn read_prefetched_by_id(&self, id: MessageId) -> Result<Option<(Cursor, Delivery)>, ReadError> {
+        let reference =
+            self.reader.shared.current_table.read().overlay.as_ref().and_then(|overlay| overlay.table.find_by_id(id));
+        self.read_reference(reference)
+    }
+
+    fn read_reference(&self, reference: Option<MessageRef>) -> Result<Option<(Cursor, Delivery)>, ReadError> {
+        let Some(reference) = reference else { return Ok(None) };
         let entry = self.read_slot(reference.slot)?.filter(|(_, delivery)| delivery.header.origin() == reference);
         Ok(entry.map(|(position, delivery)| (self.reader.shared.state.read().get_cursor(position), delivery)))
     }

@@ -1,13 +1,13 @@
 //! The engine's view of the current state, and the jobs that it starts for fetches.
 
 use nuhaven_proto::current_state::{
-    Completeness, ListedEntry, Listing, MAX_PULL_BYTES, MissingRange, SenderUsage, StateJob, StateJobResult,
-    StateReply, StateRequest, StateStore, get_listing_size,
+    Completeness, FetchedRange, ListedEntry, Listing, MAX_PULL_BYTES, MissingRange, SenderUsage, StateJob,
+    StateJobResult, StateReply, StateRequest, StateStore, get_listing_size,
 };
 use nuhaven_proto::roster::RosterHistory;
 use nuhaven_proto::types::{MemberId, MessageRef, Slot};
 
-use super::transaction::get_recorded_end;
+use super::transaction::{Transaction, get_recorded_end, has_reached_slot};
 use super::{CurrentState, SelectedEntry, Table};
 use crate::{Filter, ReadError};
 
@@ -54,7 +54,7 @@ impl<F: FnMut(StateJob) + Send> StateStore for EngineStateStore<F> {
     }
 
     fn contains_entry(&self, reference: MessageRef) -> bool {
-        self.0.reader.shared.current_table.read().find_entry(reference).is_some()
+        self.0.reader.shared.current_table.read().iter_layers().any(|table| table.find_entry(reference).is_some())
     }
 
     fn start_job(&mut self, job: StateJob) {
@@ -73,25 +73,33 @@ impl CurrentState {
                 StateJobResult::Answered(Some(StateReply::Messages(self.read_originals(&references))))
             }
             StateJob::Apply(ranges) => {
-                let result = self.use_updater(|updater, rosters| {
-                    updater.run_transaction(rosters, |transaction| {
-                        ranges.into_iter().for_each(|range| transaction.apply_fetched_range(range, unix_micros));
-                    })
-                });
-                result.unwrap_or_else(
-                    |error| tracing::warn!(%error, "cannot store fetched entries of the current state"),
-                );
-                StateJobResult::Applied
+                self.apply_ranges(ranges, |transaction, range| transaction.apply_fetched_range(range, unix_micros))
+            }
+            StateJob::ApplyPrefetched(ranges) => {
+                self.apply_ranges(ranges, |transaction, range| transaction.apply_prefetched_range(range, unix_micros))
             }
         }
+    }
+
+    fn apply_ranges(
+        &self,
+        ranges: Vec<FetchedRange>,
+        apply_range: impl Fn(&mut Transaction<'_>, FetchedRange),
+    ) -> StateJobResult {
+        let result = self.use_updater(|updater, rosters| {
+            updater.run_transaction(rosters, |transaction| {
+                ranges.into_iter().for_each(|range| apply_range(transaction, range));
+            })
+        });
+        result.unwrap_or_else(|error| tracing::warn!(%error, "cannot store fetched entries of the current state"));
+        StateJobResult::Applied
     }
 
     fn list_ranges(&self, ranges: &[MissingRange]) -> Result<Vec<Option<Listing>>, ReadError> {
         // This precedes the application of the log, so that the table has come at least as far.
         let has_reached = |range: &MissingRange| {
-            let end = get_recorded_end(&self.reader, range.first.sender);
-            end >= range.min_end
-                && (end >= range.last || self.reader.contains_slot(Slot { seq: range.last, ..range.first }))
+            get_recorded_end(&self.reader, range.first.sender) >= range.min_end
+                && has_reached_slot(&self.reader, Slot { seq: range.last, ..range.first })
         };
         let reached = Vec::from_iter(ranges.iter().map(|range| has_reached(range).then_some(range)));
         self.use_updater(|_, rosters| {

@@ -8,11 +8,12 @@ use compact_str::CompactString;
 use foldhash::{HashMap, HashSet};
 use nuhaven_proto::current_state::StateSize;
 use nuhaven_proto::message::{AttributeValues, BoundingBox, Header, Priority};
-use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq};
+use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::entries::Entries;
 use super::files::EntryLocation;
+use super::overlay::Overlay;
 use crate::Filter;
 use crate::index::terms::{Clause, Term, compute_type_and_time_terms};
 
@@ -165,6 +166,8 @@ pub struct Table {
     pub hasher: SubjectHasher,
     /// The bytes that the entries take in the files.
     pub stored_bytes: u64,
+    /// Present while the node has entries that are ahead of its log.
+    pub overlay: Option<Box<Overlay>>,
 }
 
 impl IndexEntry {
@@ -184,6 +187,28 @@ impl Table {
 
     pub fn find_entry(&self, MessageRef { slot, id }: MessageRef) -> Option<&IndexEntry> {
         self.senders.get(&slot.sender)?.entries.get(slot.seq).filter(|entry| entry.id == id)
+    }
+
+    pub fn find_subject(&self, sender: MemberId, subject: &str) -> Option<&IndexEntry> {
+        self.senders.get(&sender)?.find_entry(self.hasher.hash_subject(subject))
+    }
+
+    /// It takes time linear in the number of entries.
+    pub fn find_by_id(&self, id: MessageId) -> Option<MessageRef> {
+        self.senders.iter().find_map(|(&sender, table)| {
+            let entry = table.entries.iter_unordered().find(|entry| entry.id == id)?;
+            Some(MessageRef { slot: Slot { sender, seq: entry.seq }, id })
+        })
+    }
+
+    /// Yields this table, and then that of its overlay.
+    pub fn iter_layers(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.overlay.as_ref().map(|overlay| &overlay.table))
+    }
+
+    pub fn remove_sender(&mut self, sender: MemberId) {
+        let entries = self.senders.remove(&sender).unwrap_or_default().entries;
+        self.stored_bytes -= entries.iter_unordered().map(IndexEntry::get_stored_size).sum::<u64>();
     }
 
     pub fn apply_change(&mut self, change: Change<'_>) {

@@ -27,6 +27,11 @@ pub fn get_recorded_end(reader: &Reader, sender: MemberId) -> Seq {
     reader.shared.state.read().log.recorded.get_chains(sender).last().map_or(Seq(0), |chain| chain.last.seq)
 }
 
+/// `slot` may be a carrier's.
+pub fn has_reached_slot(reader: &Reader, slot: Slot) -> bool {
+    get_recorded_end(reader, slot.sender) >= slot.seq || reader.contains_slot(slot)
+}
+
 pub fn create_progress(reader: &Reader, sender: MemberId) -> FetchProgress {
     FetchProgress { first: Seq(0), min_end: get_recorded_end(reader, sender), updated_subjects: Default::default() }
 }
@@ -48,6 +53,9 @@ impl Transaction<'_> {
         let (subject_hash, timestamp_micros) = (self.table.hasher.hash_subject(subject), header.timestamp_micros());
         while let Some(expired_seq) = { self.table.get_sender(sender).iter_expired(timestamp_micros).next() } {
             self.apply_change(Change::Remove(sender, expired_seq));
+        }
+        if let Some(overlay) = &mut self.table.overlay {
+            overlay.handle_record(header.origin_slot(), subject);
         }
         let table = self.table.get_sender(sender);
         let (previous_size, version) = (table.size, seq.roster_version());
@@ -73,7 +81,8 @@ impl Transaction<'_> {
         }
         match previous.map(|previous| previous.seq) {
             _ if values.is_current_at(timestamp_micros) => {
-                self.insert_entry(&(position, notes), &header, payload.unwrap_or_default());
+                let entry = self.create_entry(&(position, notes), &header, payload.unwrap_or_default());
+                self.apply_change(Change::Insert(sender, Cow::Owned(entry)));
             }
             Some(previous_seq) => self.apply_change(Change::Remove(sender, previous_seq)),
             None => {}
@@ -86,10 +95,11 @@ impl Transaction<'_> {
         }
     }
 
-    fn insert_entry(&mut self, notes: &EntryNotes, header: &Header, payload: Bytes) {
+    /// Adds the message to the block.
+    fn create_entry(&mut self, notes: &EntryNotes, header: &Header, payload: Bytes) -> IndexEntry {
         let (original, values) = (header.is_carrier().then(|| header.to_original()), header.attribute_values());
         let original = original.as_ref().unwrap_or(header);
-        let entry = IndexEntry {
+        IndexEntry {
             seq: original.slot().seq,
             id: original.id(),
             subject: values.subject.unwrap_or_default().into(),
@@ -99,8 +109,30 @@ impl Transaction<'_> {
             is_fetched: notes.0 == 0,
             summary: Summary::new(header, &values),
             location: self.block.add_message(notes, header, payload),
+        }
+    }
+
+    /// Returns the entries of `fetched` whose subject and `seq` pass `is_needed`, from the table, its overlay or the messages.
+    pub fn collect_entries(
+        &mut self,
+        fetched: &FetchedRange,
+        unix_micros: u64,
+        is_needed: impl Fn(&Table, &str, Seq) -> bool,
+    ) -> Vec<IndexEntry> {
+        let collect_entry = |&reference: &MessageRef| {
+            let seq = reference.slot.seq;
+            if let Some(entry) = self.table.iter_layers().find_map(|table| table.find_entry(reference)) {
+                return is_needed(self.table, &entry.subject, seq).then(|| entry.clone());
+            }
+            let message = fetched.find_message(reference)?;
+            let header = message.header();
+            header.attribute_values().subject.filter(|subject| is_needed(self.table, subject, seq))?;
+            let unverified_links = (0..header.links().len()).fold(0, |mask, index| mask | 1 << index);
+            let notes =
+                DeliveryNotes { delivered_at_micros: unix_micros, unverified_links, ..DeliveryNotes::default() };
+            Some(self.create_entry(&(0, notes), header, message.payload()))
         };
-        self.apply_change(Change::Insert(original.slot().sender, Cow::Owned(entry)));
+        fetched.entries.iter().filter_map(collect_entry).collect()
     }
 
     /// Makes the entries of a sender up to `last` subject to a fetch.
@@ -115,13 +147,18 @@ impl Transaction<'_> {
 
     pub fn remove_damaged_entry(&mut self, slot: Slot) {
         tracing::warn!(?slot, "an entry of the current state is damaged and will be fetched from peers");
-        self.apply_change(Change::Remove(slot.sender, slot.seq));
-        self.mark_missing(slot);
+        if let Some(overlay) = &mut self.table.overlay {
+            overlay.table.apply_change(Change::Remove(slot.sender, slot.seq));
+        }
+        if self.table.get_sender(slot.sender).entries.get(slot.seq).is_some() {
+            self.apply_change(Change::Remove(slot.sender, slot.seq));
+            self.mark_missing(slot);
+        }
     }
 
     /// Has no effect if the missing range has changed since the fetch asked for it.
     pub fn apply_fetched_range(&mut self, fetched: FetchedRange, unix_micros: u64) {
-        let FetchedRange { range, mut last, entries, messages, is_partial } = fetched;
+        let FetchedRange { range, mut last, ref entries, is_partial, .. } = fetched;
         let (sender, hasher) = (range.first.sender, self.table.hasher);
         if self.table.get_missing_range(sender) != Some(range) {
             return;
@@ -129,8 +166,8 @@ impl Transaction<'_> {
         // An entry that the fetch did not pull may have been evicted or found damaged since. One that an update has replaced
         // is absent from the next listings.
         let is_absent = |reference: &&MessageRef| {
-            self.table.find_entry(**reference).is_none()
-                && messages.binary_search_by_key(*reference, |message| message.header().reference()).is_err()
+            self.table.iter_layers().all(|table| table.find_entry(**reference).is_none())
+                && fetched.find_message(**reference).is_none()
         };
         match entries.iter().find(is_absent).map(|absent| absent.slot.seq) {
             Some(seq) if seq == range.first.seq => return,
@@ -148,17 +185,13 @@ impl Transaction<'_> {
         for seq in Vec::from_iter(replaced.map(|entry| entry.seq)) {
             self.apply_change(Change::Remove(sender, seq));
         }
-        for message in messages.iter().filter(|message| message.header().slot().seq <= last) {
-            let (header, table) = (message.header(), self.table.get_sender(sender));
-            let Some(subject) = header.attribute_values().subject.filter(|subject| !is_updated(subject)) else {
-                continue;
-            };
-            if table.find_entry(hasher.hash_subject(subject)).is_none_or(|entry| entry.seq < header.slot().seq) {
-                let unverified_links = (0..header.links().len()).fold(0, |mask, index| mask | 1 << index);
-                let notes =
-                    DeliveryNotes { delivered_at_micros: unix_micros, unverified_links, ..DeliveryNotes::default() };
-                self.insert_entry(&(0, notes), header, message.payload());
-            }
+        let is_needed = |table: &Table, subject: &str, seq| {
+            seq <= last
+                && !is_updated(subject)
+                && table.find_subject(sender, subject).is_none_or(|entry| entry.seq < seq)
+        };
+        for entry in self.collect_entries(&fetched, unix_micros, is_needed) {
+            self.apply_change(Change::Insert(sender, Cow::Owned(entry)));
         }
         let (table, is_complete) = (self.table.get_sender(sender), last == range.last);
         if is_partial {
@@ -182,5 +215,8 @@ impl Transaction<'_> {
             self.apply_change(Change::Status(sender, Status::default()));
             self.table.senders.remove(&sender);
         }
+        let overlay_senders = self.table.overlay.iter().flat_map(|overlay| overlay.table.senders.keys().copied());
+        let revoked_senders = Vec::from_iter(overlay_senders.filter(|&sender| self.is_revoked(sender)));
+        self.table.release_overlay(revoked_senders);
     }
 }

@@ -86,7 +86,8 @@ impl Updater {
             self.write_block(block, self.files.get_first_number())?;
         }
         // A step can free nothing, but it moves the entries that keep the oldest file behind the replaced ones.
-        let stored_bytes = self.reader.shared.current_table.read().stored_bytes;
+        let stored_bytes =
+            self.reader.shared.current_table.read().iter_layers().map(|table| table.stored_bytes).sum::<u64>();
         if self.files.get_total_size() > 2 * (stored_bytes + FILE_SIZE) {
             self.compact_first_file(rosters)?;
         }
@@ -157,23 +158,28 @@ impl Updater {
     /// Copies the entries of the oldest file to the last one, and removes it.
     fn compact_first_file(&mut self, rosters: &RosterHistory) -> Result<(), StoreError> {
         let (file_number, table) = (self.files.get_first_number(), self.reader.shared.current_table.read());
-        let entries = table
-            .senders
-            .iter()
-            .flat_map(|(&sender, table)| table.entries.iter_range(..).map(move |entry| (sender, entry)));
-        let entries = entries.filter(|(_, entry)| entry.location.file_number == file_number);
-        let entries = Vec::from_iter(entries.map(|(sender, entry)| (sender, IndexEntry::clone(entry))));
+        let mut entries = Vec::new();
+        for (layer_index, layer) in table.iter_layers().enumerate() {
+            for (&sender, table) in &layer.senders {
+                let matches = table.entries.iter_unordered().filter(|entry| entry.location.file_number == file_number);
+                entries.extend(matches.map(|entry| (layer_index > 0, sender, entry.clone())));
+            }
+        }
         drop(table);
+        entries.sort_unstable_by_key(|(is_prefetched, _, entry)| (*is_prefetched, entry.location));
         let read_entry = |entry: &IndexEntry| read_range(self.file_system(), file_number, entry.location.get_range());
-        let contents = entries.iter().map(|(_, entry)| read_entry(entry)).collect::<Result<Vec<_>, _>>()?;
+        let contents = entries.iter().map(|(.., entry)| read_entry(entry)).collect::<Result<Vec<_>, _>>()?;
         let block = self.create_block(rosters, |transaction| {
-            for ((sender, entry), bytes) in entries.into_iter().zip(contents) {
-                match bytes.filter(|bytes| entry.location.is_intact(bytes)) {
-                    Some(bytes) => {
-                        let location = transaction.block.add_data([bytes]);
-                        transaction.apply_change(Change::Insert(sender, Cow::Owned(IndexEntry { location, ..entry })));
-                    }
-                    None => transaction.remove_damaged_entry(Slot { sender, seq: entry.seq }),
+            for ((is_prefetched, sender, entry), bytes) in entries.into_iter().zip(contents) {
+                let Some(bytes) = bytes.filter(|bytes| entry.location.is_intact(bytes)) else {
+                    transaction.remove_damaged_entry(Slot { sender, seq: entry.seq });
+                    continue;
+                };
+                let location = transaction.block.add_data([bytes]);
+                let change = Change::Insert(sender, Cow::Owned(IndexEntry { location, ..entry }));
+                match transaction.table.overlay.as_mut().filter(|_| is_prefetched) {
+                    Some(overlay) => overlay.table.apply_change(change),
+                    None => transaction.apply_change(change),
                 }
             }
         })?;

@@ -7,7 +7,7 @@ use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{AttributeValues, Content, Message};
 use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
 use nuhaven_proto::storage::{Gap, Record};
-use nuhaven_proto::types::{MemberId, MessageId};
+use nuhaven_proto::types::{MemberId, MessageId, Seq};
 use nuhaven_store::*;
 
 use crate::support::{TestStore, create_config, create_slot, sign_content};
@@ -52,7 +52,15 @@ fn set_subject(subject: &str) -> AttributeValues<'_> {
 
 /// Returns the ids of the entries, and the incomplete senders.
 fn read_state(state: &CurrentState, unix_micros: u64) -> (Vec<MessageId>, Vec<MemberId>) {
-    let selection = state.select_entries(&Filter::default(), unix_micros).unwrap();
+    read_selection(state, state.select_entries(&Filter::default(), unix_micros, false).unwrap())
+}
+
+/// Returns what a provisional query shows while the node is behind.
+fn read_provisional_ids(state: &CurrentState) -> Vec<MessageId> {
+    read_selection(state, state.select_entries(&Filter::default(), 0, true).unwrap()).0
+}
+
+fn read_selection(state: &CurrentState, selection: StateSelection) -> (Vec<MessageId>, Vec<MemberId>) {
     let records = state.read_entries(&selection.entries, &Filter::default()).unwrap();
     (records.iter().map(|(_, delivery)| delivery.header.id()).collect(), selection.incomplete_senders)
 }
@@ -70,10 +78,22 @@ fn get_missing_range(state: &CurrentState) -> MissingRange {
     EngineStateStore(state.clone(), drop).list_missing_ranges(MemberId(0), 1)[0]
 }
 
+/// Like a fetch, it pulls only the messages that the store lacks.
+fn create_fetched_range(state: &CurrentState, range: MissingRange, listed: &[Message]) -> FetchedRange {
+    let entries = listed.iter().map(|message| message.header().reference()).collect();
+    let store = EngineStateStore(state.clone(), drop);
+    let messages = listed.iter().filter(|message| !store.contains_entry(message.header().reference()));
+    FetchedRange { range, last: range.last, entries, messages: messages.cloned().collect(), is_partial: false }
+}
+
 fn apply_fetch(state: &CurrentState, range: MissingRange, messages: &[Message]) {
-    let entries = messages.iter().map(|message| message.header().reference()).collect();
-    let fetched = FetchedRange { range, last: range.last, entries, messages: messages.to_vec(), is_partial: false };
-    state.run_job(StateJob::Apply(vec![fetched]), 0);
+    state.run_job(StateJob::Apply(vec![create_fetched_range(state, range, messages)]), 0);
+}
+
+/// Lists the indexes `first` to `last` of sender 1.
+fn apply_prefetch(state: &CurrentState, [first, last]: [u32; 2], messages: &[Message]) {
+    let range = MissingRange { first: create_slot(1, first), last: create_slot(1, last).seq, min_end: Seq(0) };
+    state.run_job(StateJob::ApplyPrefetched(vec![create_fetched_range(state, range, messages)]), 0);
 }
 
 #[test]
@@ -159,6 +179,59 @@ fn fetch_replaces_the_entries_of_a_gap_and_revives_no_later_cancellation() {
 }
 
 #[test]
+fn prefetched_entries_hide_the_backlog_and_change_no_complete_answer() {
+    let disk = MemoryFileSystem::default();
+    let (mut store, state) = open_state(&disk, 0);
+    let updates = ["kept", "ended", "replaced", "brief", "replaced", "-ended", "-brief", "added", "-added"];
+    let messages = Vec::from_iter(updates.iter().zip(0..).map(|(update, index)| {
+        let values = AttributeValues { cancel: update.starts_with('-'), ..set_subject(update.trim_start_matches('-')) };
+        sign_update(1, index, values, 10)
+    }));
+    let select_ids = |indexes: &[usize]| list_ids(indexes.iter().map(|&index| &messages[index]));
+    store.deliver_messages(&messages[..3]);
+    apply_prefetch(&state, [3, 7], &[messages[4].clone(), messages[7].clone()]);
+    assert_eq!(read_provisional_ids(&state), select_ids(&[0, 1, 4, 7]));
+    apply_prefetch(&state, [0, 2], &messages[..1]);
+    assert_eq!(state.find_by_id(messages[7].header().id()), None);
+    assert!(state.read_prefetched_by_id(messages[7].header().id()).unwrap().is_some());
+    let complete_answers: [&[usize]; 5] = [&[0, 1, 2, 3], &[0, 1, 3, 4], &[0, 3, 4], &[0, 4], &[0, 4, 7]];
+    for (message, expected) in messages[3..].chunks(1).zip(complete_answers) {
+        assert_eq!(read_provisional_ids(&state), select_ids(&[0, 4, 7]));
+        store.deliver_messages(message);
+        assert_eq!(read_state(&state, 0), (select_ids(expected), Vec::new()));
+    }
+    store.deliver_messages(&messages[8..]);
+    assert_eq!(read_provisional_ids(&state), select_ids(&[0, 4]));
+    state.apply_log().unwrap();
+    assert!(state.read_prefetched_by_id(messages[4].header().id()).unwrap().is_none());
+}
+
+#[test]
+fn prefetched_entry_outlives_compactions_and_spares_the_pull_after_a_gap() {
+    let disk = MemoryFileSystem::default();
+    let (mut store, state) = open_state(&disk, 0);
+    let [proven, replaced_since] = [3, 4].map(|index| sign_update(1, index, set_subject(&index.to_string()), 10));
+    apply_prefetch(&state, [0, 9], &[proven.clone(), replaced_since.clone()]);
+    for index in 0..400 {
+        store.deliver_messages(&[sign_update(2, index, set_subject("map"), 60_000)]);
+        state.apply_log().unwrap();
+    }
+    store.deliver_messages(&[sign_update(2, 400, AttributeValues { cancel: true, ..set_subject("map") }, 0)]);
+    assert!(list_state_files(&disk)[0].0 > FileId::State(0), "precondition: the first file is compacted");
+    store.commit_records(&[Record::Gap(Gap { first_index: 0, last: create_slot(1, 9), last_id: None })]);
+    let range = get_missing_range(&state);
+    state.apply_log().unwrap();
+    assert_eq!(read_state(&state, 0), (list_ids([&proven, &replaced_since]), vec![MemberId(1)]));
+    assert!(create_fetched_range(&state, range, std::slice::from_ref(&proven)).messages.is_empty());
+    apply_fetch(&state, range, std::slice::from_ref(&proven));
+    assert_eq!(read_state(&state, 0), (list_ids([&proven]), Vec::new()));
+    state.sync_files().unwrap();
+    drop((store, state));
+    let (_store, state) = open_state(&disk, 1);
+    assert_eq!(read_state(&state, 0), (list_ids([&proven]), Vec::new()));
+}
+
+#[test]
 fn damaged_or_deleted_file_makes_the_state_incomplete_and_never_wrong() {
     let disk = MemoryFileSystem::default();
     let (mut store, state) = open_state(&disk, 0);
@@ -176,7 +249,7 @@ fn damaged_or_deleted_file_makes_the_state_incomplete_and_never_wrong() {
             let disk = disk.take_snapshot();
             offset.map_or_else(|| disk.remove_file(file), |offset| disk.flip_bit(file, offset, 0)).unwrap();
             let (_store, state) = open_state(&disk, 1);
-            let entries = state.select_entries(&Filter::default(), 0).unwrap().entries;
+            let entries = state.select_entries(&Filter::default(), 0, false).unwrap().entries;
             let result = state.read_entries(&entries, &Filter::default());
             assert!(matches!(result, Ok(_) | Err(ReadError::EntryChanged)), "{file} {offset:?}");
             if !read_state(&state, 0).1.is_empty() {
