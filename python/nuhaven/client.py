@@ -1,8 +1,9 @@
 """Requests to one node."""
 
 import contextlib
+import logging
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ from .errors import PublishError
 
 FilePath = str | os.PathLike[str]
 TEXT_TYPE = "text/plain; charset=utf-8"
+LOGGER = logging.getLogger("nuhaven")
 
 
 class Client:
@@ -85,6 +87,19 @@ class Client:
         """
         entries = self._get_native().get_state(msgspec.json.encode(filter), provisional)
         return msgspec.json.decode(entries, type=list[Delivery], strict=False)
+
+    def follow_state(self, filter: Filter = NO_FILTER) -> Iterator[Delivery]:
+        """Yield the entries that match `filter`, and then each change, also across restarts and disk losses.
+
+        A record replaces the entry of its sender and subject, or with `cancel` or `leaves_filter` removes it.
+        """
+        follower = self._get_native().follow_state(msgspec.json.encode(filter))
+        while True:
+            record, warning = follower.read_event()
+            if record is not None:
+                yield msgspec.json.decode(record, type=Delivery, strict=False)
+            if warning is not None:
+                LOGGER.warning("%s; changes are delayed", warning)
 
     def list_history(self, filter: Filter = NO_FILTER, *, limit: int = 20) -> list[Record]:
         """Return the newest `limit` records that match `filter`, oldest first."""

@@ -83,6 +83,8 @@ class Delivery(Struct, frozen=True, kw_only=True, tag=True):
     payload_encoding: Literal["gzip"] | None = None
     late: bool = False
     possible_duplicate: bool = False
+    leaves_filter: bool = False
+    """Only `Client.follow_state` sets it: this sender and subject have no matching entry any more."""
 
     @property
     def content(self) -> bytes | None:

@@ -1,6 +1,5 @@
 """Deliveries from any of several nodes, in causal order, without a gap or a repeat."""
 
-import logging
 import math
 import time
 from collections.abc import Iterator, Sequence
@@ -13,12 +12,11 @@ import msgspec
 
 from . import _native
 from .checkpoint_file import CheckpointFile
-from .client import Client, FilePath
+from .client import LOGGER, Client, FilePath
 from .documents import NO_FILTER, Filter, Record
 
 SAVE_INTERVAL_SECONDS = 0.1
 WARNING_INTERVAL_SECONDS = 60
-LOGGER = logging.getLogger("nuhaven")
 RECORD_DECODER: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record, strict=False)
 
 

@@ -12,6 +12,7 @@ use tokio::sync::Mutex;
 
 use crate::errors::{ErrorFields, convert_error, convert_verify_error, encode_json, get_fields, parse_argument};
 use crate::runtime::block_on;
+use crate::state::StateFollower;
 
 /// The cause, whether an update without a receipt may be published, and those updates.
 type BatchFailure = (ErrorFields, bool, Vec<u8>);
@@ -92,6 +93,10 @@ impl Client {
             self.read_records(self.http.read_state(&options, is_provisional).await.map_err(convert_error)?.entries)
                 .await
         })
+    }
+
+    fn follow_state(&self, filter: &[u8]) -> PyResult<StateFollower> {
+        Ok(StateFollower::new(self.clone(), self.create_stream_options(filter)?))
     }
 
     fn list_history(&self, python: Python<'_>, filter: &[u8], record_count: u64) -> PyResult<Vec<u8>> {

@@ -3,6 +3,7 @@
 mod client;
 mod errors;
 mod runtime;
+mod state;
 mod subscription;
 
 use std::borrow::Cow;
@@ -23,5 +24,5 @@ fn decode_text<'a>(content: &'a [u8], content_type: &str) -> Option<Cow<'a, str>
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{client::Client, decode_text, expand_gzip, subscription::Subscription};
+    use super::{client::Client, decode_text, expand_gzip, state::StateFollower, subscription::Subscription};
 }

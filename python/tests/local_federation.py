@@ -3,12 +3,14 @@
 import contextlib
 import json
 import os
+import shutil
 import socket
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any, Self
 
 import nuhaven
 
@@ -28,7 +30,37 @@ def wait_until(description: str, condition: Callable[[], object]) -> None:
 
 def run_command(*arguments: str | Path) -> str:
     """Run `nuhaven` with `arguments`, and return its output."""
-    return subprocess.run([BINARY, *arguments], check=True, stdout=subprocess.PIPE, text=True, timeout=90).stdout
+    try:
+        return subprocess.run([BINARY, *arguments], check=True, capture_output=True, text=True, timeout=90).stdout
+    except subprocess.CalledProcessError as error:
+        error.add_note(error.stderr)
+        raise
+
+
+class BackgroundCommand:
+    """`nuhaven` with `arguments`, which runs until the end of a `with` statement."""
+
+    def __init__(self, *arguments: str | Path) -> None:
+        self._directory = tempfile.TemporaryDirectory()
+        self._output_file, self._error_file = (Path(self._directory.name, name) for name in ("stdout", "stderr"))
+        with self._output_file.open("wb") as output, self._error_file.open("wb") as errors:
+            self._process = subprocess.Popen([BINARY, *arguments], stdout=output, stderr=errors)
+
+    def read_records(self) -> list[dict[str, Any]]:
+        """Return the complete JSON lines so far."""
+        assert self._process.poll() is None, self.read_errors()
+        return [json.loads(line) for line in self._output_file.read_bytes().split(b"\n")[:-1]]
+
+    def read_errors(self) -> str:
+        return self._error_file.read_text()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._process.kill()
+        self._process.wait()
+        self._directory.cleanup()
 
 
 class Node:
@@ -47,10 +79,18 @@ class Node:
             self._process.kill()
             self._process.wait()
 
+    def restart_process(self) -> None:
+        self.kill_process()
+        self.start_process()
+
+    def remove_data(self) -> None:
+        shutil.rmtree(self.config_file.with_name("data"))
+
+    def run_client(self, *arguments: str | Path) -> str:
+        return run_command(*arguments, "--config", self.config_file)
+
     def count_unsaved(self) -> int:
-        return int(
-            json.loads(run_command("status", "--json", "--config", self.config_file))["buffers"]["outbox_messages"]
-        )
+        return int(json.loads(self.run_client("status", "--json"))["buffers"]["outbox_messages"])
 
     def is_ready(self) -> bool:
         try:
@@ -74,6 +114,24 @@ def start_federation(node_count: int, edit_directory: Callable[[Path], None] = l
             node.start_process()
         wait_until("every node is ready", lambda: all(node.is_ready() for node in nodes))
         yield nodes
+
+
+def add_member(stack: contextlib.ExitStack, nodes: list[Node], name: str, *, is_observer: bool = False) -> Node:
+    """Enroll a member in the running federation of `nodes`, and start its node."""
+    roster_file, port = nodes[0].roster_file, reserve_ports(stack)
+    directory, peer_address, api_address = roster_file.with_name(name), f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
+    output = run_command("init", "--json", "--dir", directory, "--listen", peer_address, "--api-listen", api_address)
+    role_option = "--role=observer" if is_observer else f"--address={peer_address}"
+    run_command(
+        "roster", "add", roster_file, "--name", name, "--public-key", json.loads(output)["public_key"], role_option
+    )
+    run_command("roster", "sign", "--yes", roster_file, "--key", roster_file.with_name("testnet-authority.key"))
+    nodes[0].run_client("roster", "apply", roster_file)
+    shutil.copy(roster_file, directory)
+    node = Node(f"http://{api_address}", directory / "nuhaven.toml", roster_file)
+    stack.callback(node.kill_process)
+    node.start_process()
+    return node
 
 
 def reserve_ports(stack: contextlib.ExitStack) -> int:

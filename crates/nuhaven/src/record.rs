@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use jiff::{SignedDuration, Timestamp};
 use nuhaven_client::expand_payload;
 use nuhaven_client::types::{Alias, Delivery, Gap, StreamLine, UpdateAttributes};
-use nuhaven_formats::decode_text;
+use nuhaven_formats::{Document, decode_text};
 
 use crate::output::{buffer_bytes, escape_line, escape_lines, format_json};
 
@@ -12,6 +12,10 @@ use crate::output::{buffer_bytes, escape_line, escape_lines, format_json};
 const PAYLOAD_PREFIX: &str = "  | ";
 /// A message that was delivered later than this after it was written shows both times.
 const MAX_UNMARKED_DELAY: SignedDuration = SignedDuration::from_secs(10);
+/// Each line of a feature's summary is the first property of one group that it has.
+const SUMMARY_PROPERTIES: [&[&str]; 4] =
+    [&["headline", "event", "title", "name", "note"], &["areaDesc"], &["description"], &["instruction"]];
+const MAX_SUMMARY_FEATURE_COUNT: usize = 10;
 
 /// Writes to the buffer of standard output, which the caller flushes before it waits for further records.
 pub fn print_record(record: &StreamLine, json: bool) -> Result<()> {
@@ -65,7 +69,41 @@ fn is_delayed(delivery: &Delivery) -> bool {
     matches!(times, [Ok(written), Ok(delivered)] if delivered.duration_since(written) > MAX_UNMARKED_DELAY)
 }
 
+/// Like a delivery, with a summary instead of the source of an alert or a map.
+pub fn format_entry(delivery: &Delivery) -> Result<String> {
+    let parse_document = |content: Vec<u8>| Document::parse(&content, &delivery.content_type).ok().flatten();
+    let Some(document) = delivery.expand_payload().ok().and_then(parse_document) else {
+        return format_delivery(delivery);
+    };
+    Ok(format!(
+        "{}\n{PAYLOAD_PREFIX}{}",
+        format_fields(delivery),
+        escape_lines(&summarize_document(document), PAYLOAD_PREFIX)
+    ))
+}
+
+fn summarize_document(document: Document) -> String {
+    let is_alert = matches!(document, Document::Alert(_));
+    let features = document.into_features().features;
+    let mut lines = Vec::new();
+    for feature in features.iter().take(MAX_SUMMARY_FEATURE_COUNT) {
+        let find_text = |names: &[&str]| names.iter().find_map(|name| feature.property(name)?.as_str());
+        let status = find_text(&["status"]).filter(|status| is_alert && *status != "Actual");
+        lines.extend(status.map(|status| format!("Not an actual alert: {status}")));
+        lines.extend(SUMMARY_PROPERTIES.into_iter().filter_map(find_text).map(str::to_owned));
+    }
+    if !is_alert || features.len() > MAX_SUMMARY_FEATURE_COUNT {
+        lines.push(format!("feature count: {}; `nuhaven state --feed geojson` prints the shapes", features.len()));
+    }
+    lines.join("\n")
+}
+
 fn format_delivery(delivery: &Delivery) -> Result<String> {
+    Ok(format_fields(delivery)
+        + &format_payload(delivery.payload.as_deref(), &delivery.content_type, &delivery.attributes)?)
+}
+
+fn format_fields(delivery: &Delivery) -> String {
     let Delivery { delivered_at, sender, id, content_type, size, .. } = delivery;
     let mut lines = vec![format!("{delivered_at}  {id}  {sender}  {size} bytes  {content_type}")];
     lines.extend(format_attributes(&delivery.attributes));
@@ -79,9 +117,10 @@ fn format_delivery(delivery: &Delivery) -> Result<String> {
             .then(|| "  possible duplicate: an earlier release may have signed it twice".to_owned()),
     );
     lines.extend(delivery.late.then(|| "  late: delivered after newer messages of this sender".to_owned()));
-    lines.extend(delivery.leaves_filter.then(|| "  leaves filter: it replaces an entry that has matched".to_owned()));
-    let text = lines.iter().map(|line| escape_line(line)).collect::<Vec<_>>().join("\n");
-    Ok(text + &format_payload(delivery.payload.as_deref(), content_type, &delivery.attributes)?)
+    lines.extend(
+        delivery.leaves_filter.then(|| "  leaves filter: its subject has no matching entry any more".to_owned()),
+    );
+    lines.iter().map(|line| escape_line(line)).collect::<Vec<_>>().join("\n")
 }
 
 #[cfg(test)]

@@ -1,22 +1,34 @@
 //! `nuhaven state`.
 
-use anyhow::{Result, bail};
-use nuhaven_client::types::{Gap, StreamLine};
-use nuhaven_client::{Error, Start, StreamOptions};
+use anyhow::{Result, anyhow};
+use futures_util::{FutureExt, StreamExt};
+use nuhaven_client::types::{Delivery, StreamLine};
+use nuhaven_client::{Client, Error, Feed, StateEvent, StreamOptions};
 
 use crate::connection::NodeArguments;
-use crate::output::{flush_stdout, print_diagnostic};
-use crate::record::print_record;
+use crate::output::{buffer_bytes, escape_line, flush_stdout, print_diagnostic};
+use crate::record::{format_entry, print_record};
 use crate::selection::{FieldArguments, FilterArguments};
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum FeedFormat {
+    /// The shapes of all entries, for a GIS
+    Geojson,
+    /// The CAP alerts, for a feed reader
+    Atom,
+}
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Then print every record that adds, replaces or ends an entry, or moves it out of the filters, until Ctrl-C.
     #[arg(long, conflicts_with_all = ["provisional", "until"])]
     follow: bool,
-    /// Print what the node has even if its state is incomplete, for example while it is cut off.
+    /// Print what the node has even if its state is incomplete, for example while it is cut off or catching up.
     #[arg(long)]
     provisional: bool,
+    /// Print a feed instead of records.
+    #[arg(long, value_name = "FORMAT", conflicts_with_all = ["follow", "no_payload", "header"])]
+    feed: Option<FeedFormat>,
     #[command(flatten)]
     filter: FilterArguments,
     #[command(flatten)]
@@ -25,40 +37,75 @@ pub struct Arguments {
     node: NodeArguments,
 }
 
-pub async fn print_state(Arguments { follow, provisional, filter, fields, node }: Arguments, json: bool) -> Result<()> {
+pub async fn print_state(arguments: Arguments, json: bool) -> Result<()> {
+    let Arguments { follow, provisional, feed, filter, fields, node } = arguments;
     let (client, filter) = (node.connect()?, filter.into_filter());
-    let mut options =
+    let options =
         StreamOptions { payload: !fields.no_payload, header: fields.header, filter, ..StreamOptions::without_follow() };
-    let mut state = match client.read_state(&options, provisional).await {
-        Err(Error::Refused(problem)) if problem.code == "state_incomplete" => {
-            bail!("{}", problem.detail.replace("provisional=true", "--provisional"))
+    if follow {
+        return print_changes(&client, options, json).await;
+    }
+    if let Some(format) = feed {
+        let feed = if matches!(format, FeedFormat::Atom) { Feed::CapAtom } else { Feed::GeoJson };
+        let mut response = client.read_feed(feed, &options.filter, provisional).await.map_err(convert_error)?;
+        warn_if_incomplete(response.is_incomplete);
+        while let Some(chunk) = response.read_chunk().await? {
+            buffer_bytes(&chunk)?;
         }
-        result => result?,
-    };
-    if state.is_incomplete {
-        print_diagnostic!("warning: this node's current state is incomplete, so entries may be absent or outdated");
-    }
-    while let Some(line) = state.entries.next_event().await? {
-        print_record(&line, json)?;
-    }
-    if !follow {
         return Ok(());
     }
-    flush_stdout()?;
-    if options.filter.subjects.is_empty() {
-        options.filter.subjects.push("*".to_owned());
-    }
-    let StreamOptions { follow, silence_timeout, .. } = StreamOptions::default();
-    let options = StreamOptions { follow, silence_timeout, ..options };
-    let mut changes = client.stream_deliveries(&Start::After(state.end_cursor), options).await?;
-    loop {
-        match changes.next_event().await? {
-            Some(line @ StreamLine::Delivery(_)) => print_record(&line, json).and_then(|()| flush_stdout())?,
-            Some(StreamLine::Gap(Gap { sender, .. })) => {
-                bail!("the node has skipped pruned updates of {sender:?}; repeat the command to read the state again")
-            }
-            Some(_) => {}
-            None => return Err(Error::StreamClosed.into()),
+    let mut state = client.read_state(&options, provisional).await.map_err(convert_error)?;
+    warn_if_incomplete(state.is_incomplete);
+    let mut is_empty = true;
+    while let Some(line) = state.entries.next_event().await? {
+        if let StreamLine::Delivery(entry) = line {
+            print_entry(entry, json)?;
+            is_empty = false;
         }
+    }
+    if is_empty && !json {
+        print_diagnostic!("No current update matches. Only an update with a subject is in the current state.");
+    }
+    Ok(())
+}
+
+async fn print_changes(client: &Client, options: StreamOptions, json: bool) -> Result<()> {
+    let (mut events, mut has_warned) = (client.follow_state(options), false);
+    loop {
+        let event = match events.next().now_or_never() {
+            Some(event) => event,
+            None => flush_stdout().map(|()| events.next())?.await,
+        };
+        match event.ok_or(Error::StreamClosed)?? {
+            StateEvent::Record(record) | StateEvent::Removal(record) => print_entry(record, json)?,
+            StateEvent::Health(Some(cause)) => {
+                print_diagnostic!("warning: {}; changes are delayed", escape_line(&cause));
+                has_warned = true;
+            }
+            StateEvent::Health(None) if has_warned => print_diagnostic!("the state is up to date"),
+            StateEvent::Health(None) => {}
+        }
+    }
+}
+
+fn print_entry(entry: Delivery, json: bool) -> Result<()> {
+    if json {
+        return print_record(&StreamLine::Delivery(entry), true);
+    }
+    buffer_bytes((format_entry(&entry)? + "\n").as_bytes())
+}
+
+fn warn_if_incomplete(is_incomplete: bool) {
+    if is_incomplete {
+        print_diagnostic!("warning: this node's current state is incomplete, so entries may be absent or outdated");
+    }
+}
+
+fn convert_error(error: Error) -> anyhow::Error {
+    match error {
+        Error::Refused(problem) if problem.code == "state_incomplete" => {
+            anyhow!("{}", problem.detail.replace("provisional=true", "--provisional"))
+        }
+        error => error.into(),
     }
 }

@@ -248,12 +248,14 @@ fn print_summary(federation: &Federation, manifest_file: &Path, processes: &[Nod
   curl {api}/v1/messages -H 'Content-Type: text/plain' --data-binary 'Shelter 4 is full' \\
     -H 'Authorization: Bearer {token}'
 
-To see what is closed near you now:
+To see what is closed near you now, as a list and as a map:
 
   echo 'Bridge 2 is closed' | {program} publish --config {first_config} --subject bridge/2 --bbox 151.20,-33.86,151.22,-33.84
   {program} state --config {last_config} --near -33.87,151.21,30000
+  {program} state --config {last_config} --feed geojson > map.geojson
   curl -u :{token} {api}/v1/feeds/current.geojson
 
+Map: {api}/#token={token}&view=state
 Console: {api}/#token={token}
 Press Ctrl-C to stop all nodes."
     ))

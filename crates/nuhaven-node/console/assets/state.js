@@ -2,12 +2,13 @@
 
 /** @import { Delivery, Feature, FeatureCollection, Position } from "./types.js" */
 
-import { describeError, getJson, getRecords, sleep } from "./api.js";
+import { describeError, getJson, getRecords, sendRequest, sleep } from "./api.js";
 import { renderAttributes } from "./attributes.js";
-import { createBadge, createElement, getElement, setText, updateChildren } from "./dom.js";
+import { createBadge, createButton, createElement, getElement, setText, updateChildren } from "./dom.js";
 import { enableRowNavigation } from "./focus.js";
 import { formatCount, formatTime } from "./format.js";
 import { renderLayers } from "./map.js";
+import { downloadFile } from "./payload.js";
 
 const MAX_ENTRY_COUNT = 1000;
 const MAX_TEXT_LENGTH = 400;
@@ -41,6 +42,10 @@ export class StateView {
     };
     list.replaceChildren();
     mapContainer.replaceChildren();
+    getElement("state-downloads", HTMLElement).replaceChildren(
+      createButton("Download the map (GeoJSON)", () => this.#downloadFeed("current.geojson")),
+      createButton("Download the alerts (Atom)", () => this.#downloadFeed("cap.atom")),
+    );
     setText("state-warning", "");
     setText("state-summary", "Loading…");
     this.#runPolling();
@@ -48,6 +53,19 @@ export class StateView {
 
   stopPolling() {
     this.#isStopped = true;
+  }
+
+  /**
+   * The name of the file shows whether the state was incomplete.
+   * @param {string} name
+   */
+  async #downloadFeed(name) {
+    try {
+      const { text, headers } = await sendRequest(`v1/feeds/${name}?${this.#filter}&provisional=true`);
+      downloadFile(headers.has("Nuhaven-Incomplete") ? `incomplete-${name}` : name, text);
+    } catch (error) {
+      setText("state-warning", `No download: ${describeError(error)}`);
+    }
   }
 
   async #runPolling() {

@@ -1,7 +1,7 @@
 // The view of the current state.
 
 import assert from "node:assert/strict";
-import { checkLayout, localNode, restartCutOff, testPage } from "./browser.js";
+import { checkLayout, clickDownload, getButton, localNode, restartCutOff, testPage } from "./browser.js";
 import { ALERT, MAP } from "./samples.js";
 
 const HOSTILE_MARKUP = `<img src=x onerror="throw 1">`;
@@ -35,6 +35,13 @@ testPage("shows the current updates of an area on a map and in a list, and follo
   await page.getByText("2 current updates").waitFor();
   assert.equal(await page.locator("#state-map figcaption").textContent(), "Around 47.370° N, 8.540° E");
   await checkLayout(page, "state");
+  const downloadFeed = (/** @type {string} */ label) => clickDownload(getButton(page.locator("#state-view"), label));
+  const [map, alerts] = [
+    await downloadFeed("Download the map (GeoJSON)"),
+    await downloadFeed("Download the alerts (Atom)"),
+  ];
+  assert.deepEqual([map.name, JSON.parse(String(map.bytes)).features.length], ["current.geojson", 2]);
+  assert.match(String(alerts.bytes), /<title[^>]*>Flood in Zürich &amp; Baden</);
   await shapes.and(page.locator(".routine")).click();
   await page.locator("#thread").getByText("Route 9 is closed").waitFor();
   await page.locator("#close-thread").click();
@@ -47,4 +54,5 @@ testPage("shows the current updates of an area on a map and in a list, and follo
   await restartCutOff();
   await page.locator("#state-warning", { hasText: "Incomplete" }).waitFor();
   assert.equal(await rows.count(), 1);
+  assert.equal((await downloadFeed("Download the map (GeoJSON)")).name, "incomplete-current.geojson");
 });

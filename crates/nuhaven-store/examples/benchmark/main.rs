@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p nuhaven-store --example benchmark -- --help` lists the options.
 
+mod current_state;
 mod search;
 mod workload;
 
@@ -52,6 +53,9 @@ struct Arguments {
     /// Give every message a subject, a priority and an area, and search by them too.
     #[arg(long)]
     attributes: bool,
+    /// Keep the current state up with the appends.
+    #[arg(long)]
+    current_state: bool,
     /// Skip the reads that follow the restarts.
     #[arg(long)]
     skip_reads: bool,
@@ -79,7 +83,15 @@ fn main() -> Result<()> {
     };
     let (mut writer, mut flusher, reader, _) = open_store(1)?;
     append_abandoned_messages(&arguments, &mut writer, &mut flusher)?;
+    let (state, (stop, stop_receiver)) =
+        (arguments.current_state.then(|| current_state::open_state(&reader)), mpsc::channel());
+    let message_count = arguments.message_count;
+    let state_thread = state
+        .transpose()?
+        .map(|state| std::thread::spawn(move || current_state::measure_updates(&state, &stop_receiver, message_count)));
     let references = measure_appends(&arguments, writer, flusher)?;
+    drop(stop);
+    state_thread.map(|thread| thread.join().expect("the state's thread panicked")).transpose()?;
     println!("{:?}", reader.get_statistics());
     let period = &references[references.len().saturating_sub(OUTAGE_MESSAGE_COUNT)..];
     let requests =

@@ -1,8 +1,62 @@
 //! `nuhaven state`.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::support::{Testnet, wait_until};
+
+#[test]
+fn follower_removes_an_expired_entry_and_one_that_has_ended_while_its_node_was_down() {
+    let testnet = Testnet::start(4);
+    let publish_update = |options: &str| {
+        testnet.spawn_client(0, &format!("publish --timeout-ms 60000 --priority urgent {options}")).expect_success()
+    };
+    let follower = testnet.spawn_client(3, "state --follow --json --min-priority urgent");
+    let list_changes = || {
+        let records = follower.read_json_lines().into_iter();
+        let get_sign =
+            |record: &Value| if record["leaves_filter"] == true || record["cancel"] == true { '-' } else { '+' };
+        Vec::from_iter(records.map(|record| format!("{}{}", get_sign(&record), record["subject"].as_str().unwrap())))
+    };
+    publish_update("--subject kept");
+    publish_update("--subject ended");
+    wait_until("the follower has two entries", || list_changes().len() == 2);
+    publish_update(&format!("--subject brief --expires {}", jiff::Timestamp::now() + Duration::from_secs(1)));
+    wait_until("the expiry", || list_changes().len() == 4);
+
+    testnet.kill_node(3);
+    std::fs::remove_dir_all(testnet.resolve_path("testnet/node-0003/data")).unwrap();
+    publish_update("--subject ended --cancel");
+    publish_update("--subject added");
+    let _node = testnet.spawn_client(3, "run");
+    wait_until("the follower has the differences", || list_changes().len() == 6);
+    publish_update("--subject last");
+    wait_until("the follower continues", || list_changes().len() == 7);
+    assert_eq!(list_changes(), ["+kept", "+ended", "+brief", "-brief", "+added", "-ended", "+last"]);
+    assert!(follower.read_stderr().contains("changes are delayed"));
+}
+
+#[test]
+fn commands_that_the_testnet_prints_show_the_state_and_the_map() {
+    let mut testnet = Testnet::start(4);
+    testnet.supervisor.send_signal(Signal::INT);
+    assert!(testnet.supervisor.wait_for_exit().success());
+    testnet.supervisor = testnet.spawn_command("testnet");
+    wait_until("the summary", || testnet.supervisor.read_stdout().contains("Ctrl-C"));
+    let summary = testnet.supervisor.read_stdout();
+    let commands =
+        Vec::from_iter(summary.split("as a map:\n\n").nth(1).unwrap().lines().take_while(|line| !line.is_empty()));
+    testnet.spawn_script(commands[0]).expect_success();
+    testnet.wait_for_deliveries(3, 1);
+    let output = testnet.spawn_script(&commands[1..].join(" && ")).expect_success().read_stdout_bytes();
+    let map = std::fs::read_to_string(testnet.resolve_path("map.geojson")).unwrap();
+    let output = String::from_utf8(output).unwrap();
+    assert!(output.contains("| Bridge 2 is closed") && output.ends_with(&map), "{output}");
+    assert_eq!(serde_json::from_str::<Value>(&map).unwrap()["features"][0]["geometry"]["type"], "Polygon");
+    assert!(summary.contains(&format!("/#token={}&view=state", testnet.nodes[0].token)));
+}
 
 #[test]
 fn state_prints_the_entries_near_a_point_and_follows_them_out_of_the_filter() {
