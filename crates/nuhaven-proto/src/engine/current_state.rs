@@ -35,7 +35,7 @@ impl Engine {
         let (now, is_ready) = (self.now.monotonic, self.state() == NodeState::Ready);
         // An unconfirmed roster may be an old one, of which more than a fifth is hostile.
         let can_fetch = self.confirmation.is_confirmed() && !self.liveness.is_disconnected();
-        let knows_targets = self.recovery.as_ref().is_none_or(|recovery| !recovery.targets().is_empty());
+        let knows_targets = self.recovery.as_ref().is_none_or(|recovery| recovery.has_pending_targets());
         let is_lag_due =
             can_fetch && knows_targets && self.current_state.as_mut().is_some_and(|state| state.poll_lag_check(now));
         let lag = is_lag_due.then(|| self.get_status().lag);

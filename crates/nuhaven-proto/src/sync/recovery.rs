@@ -61,6 +61,10 @@ impl Recovery {
         self.may_sign
     }
 
+    pub fn has_pending_targets(&self) -> bool {
+        !self.pending_targets.is_empty()
+    }
+
     /// Advances phases 1 and 2. `is_pending` says whether a target must still be waited for.
     pub fn update_targets(
         &mut self,
