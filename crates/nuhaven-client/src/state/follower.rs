@@ -14,7 +14,6 @@ use crate::types::{Delivery, Heartbeat, Progress, StreamLine};
 use crate::{Client, DeliveryStream, Error, Result, StreamOptions, SubscriptionOptions};
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "most values are records")]
 pub enum StateEvent {
     /// It adds or replaces the entry of its sender and subject, or with `cancel` or `leaves_filter` removes it.
     Record(Delivery),
