@@ -12,9 +12,8 @@ use crate::message::Header;
 use crate::recorded::RecordedUpdates;
 use crate::roster::{Roster, RosterHistory};
 use crate::sample::Samples;
-use crate::types::{Class, MemberId, Now, Slot, Transmit};
+use crate::types::{MemberId, Now, Slot};
 use crate::verify::Verifier;
-use crate::wire::Packet;
 
 /// Computing the lag takes time linear in the number of chains.
 const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,10 +31,6 @@ pub struct CurrentState {
 
 fn get_versions(rosters: &RosterHistory) -> (u16, Option<u16>) {
     (rosters.current_version(), rosters.find_missing_version())
-}
-
-fn create_transmit(peer: MemberId, packet: StatePacket) -> Transmit {
-    Transmit { peer, class: Class::Control, bytes: Packet::State(Box::new(packet)).encode() }
 }
 
 impl CurrentState {
@@ -83,8 +78,12 @@ impl CurrentState {
         }
     }
 
-    /// Returns the reply to another member's request, if the job has answered one.
-    pub fn handle_job_result(&mut self, rosters: &RosterHistory, result: StateJobResult) -> Option<Transmit> {
+    /// Returns the reply to another member's request, if the job has answered one. Pass its size to [`Self::charge_reply`].
+    pub fn handle_job_result(
+        &mut self,
+        rosters: &RosterHistory,
+        result: StateJobResult,
+    ) -> Option<(MemberId, StatePacket)> {
         let StateJobResult::Answered(reply) = result else {
             self.fetch.handle_applied();
             return None;
@@ -94,9 +93,11 @@ impl CurrentState {
             self.fetch.handle_reply(rosters, peer, nonce, reply);
             return None;
         }
-        let transmit = create_transmit(peer, StatePacket::Reply(nonce, reply));
-        self.server.charge_reply(transmit.bytes.len());
-        Some(transmit)
+        Some((peer, StatePacket::Reply(nonce, reply)))
+    }
+
+    pub fn charge_reply(&mut self, size: usize) {
+        self.server.charge_reply(size);
     }
 
     pub fn update_rosters(&mut self, rosters: &RosterHistory) {
@@ -127,17 +128,19 @@ impl CurrentState {
         self.fetch.advance_round(&mut FetchContext { now, is_ready, store: self.store.as_mut(), samples, recorded });
     }
 
-    /// Sends the requests of the fetch, and starts the answer to the next one of a member.
-    pub fn poll_requests(&mut self, now: Duration, limits: &Limits, transmits: &mut Vec<Transmit>) {
+    /// Returns the requests of the fetch, and starts the answer to the next one of a member.
+    pub fn poll_requests(&mut self, now: Duration, limits: &Limits) -> Vec<(MemberId, StatePacket)> {
+        let mut packets = Vec::new();
         for (peer, nonce, request) in self.fetch.requests.drain(..) {
             if peer == self.member_id {
                 self.server.handle_request(peer, nonce, request);
             } else {
-                transmits.push(create_transmit(peer, StatePacket::Request(nonce, request)));
+                packets.push((peer, StatePacket::Request(nonce, request)));
             }
         }
         if let Some(request) = self.server.poll_request(now, limits) {
             self.store.start_job(StateJob::Answer(request));
         }
+        packets
     }
 }

@@ -5,8 +5,9 @@ use rand::RngExt;
 use super::{Engine, NodeState, OutboxEntry, PublishError, PublishRequest, UpdateState};
 use crate::current_state::{CurrentState, OwnChange, StateJobResult, StatePacket, StateStore};
 use crate::flow::Allowances;
-use crate::types::MemberId;
+use crate::types::{Class, MemberId, Transmit};
 use crate::verify::Verifier;
+use crate::wire::Packet;
 
 impl Engine {
     /// Call it before any input. Without a store, the engine enforces no limit on subjects and serves no entries.
@@ -18,8 +19,13 @@ impl Engine {
 
     /// Takes the result of a [`StateStore::start_job`].
     pub fn handle_state_result(&mut self, result: StateJobResult) {
-        let reply = self.current_state.as_mut().and_then(|state| state.handle_job_result(&self.rosters, result));
-        self.output.transmits.extend(reply);
+        if let Some(state) = &mut self.current_state
+            && let Some((peer, reply)) = state.handle_job_result(&self.rosters, result)
+        {
+            let bytes = Packet::State(Box::new(reply)).encode();
+            state.charge_reply(bytes.len());
+            self.output.transmits.push(Transmit { peer, class: Class::Control, bytes });
+        }
     }
 
     /// This node's own requests bound the work for a reply.
@@ -47,7 +53,9 @@ impl Engine {
         if can_fetch {
             state.advance_fetch(now, is_ready, broadcast.samples(), broadcast.recorded());
         }
-        state.poll_requests(now, &self.limits, &mut self.output.transmits);
+        for (peer, request) in state.poll_requests(now, &self.limits) {
+            self.send_packet(peer, &Packet::State(Box::new(request)));
+        }
     }
 
     /// Returns the effect of `request` on the current state, if it has one.
