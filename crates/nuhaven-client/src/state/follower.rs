@@ -1,11 +1,12 @@
 //! Follows the current state of one node through its restarts, gaps and disk losses.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
 use jiff::Timestamp;
 use reqwest::Method;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::known_entries::{EntryKey, KnownEntries};
 use crate::publish::compute_retry_delay;
@@ -13,11 +14,14 @@ use crate::stream::open_stream;
 use crate::types::{Delivery, Heartbeat, Progress, StreamLine};
 use crate::{Client, DeliveryStream, Error, Result, StreamOptions, SubscriptionOptions};
 
+/// No record reports a revocation, so the follower reads the state again after each change of the roster.
+const ROSTER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
 #[derive(Debug)]
 pub enum StateEvent {
     /// It adds or replaces the entry of its sender and subject, or with `cancel` or `leaves_filter` removes it.
     Record(Delivery),
-    /// An entry has expired, or has ended while the node's records were unavailable. This is the entry's own record,
+    /// An entry has expired, its sender is revoked, or it has ended while the node's records were unavailable. This is the entry's own record,
     /// with `leaves_filter` and without its payload and header.
     Removal(Delivery),
     /// Why the entries may be outdated, or `None` when they are current. It is returned at each change.
@@ -48,6 +52,9 @@ struct Follower {
     /// That of the last [`StateEvent::Health`].
     health: Option<Option<String>>,
     failure_count: u32,
+    /// The node had at least this version when it answered the last query of the state.
+    roster_version: u16,
+    roster_check_time: Instant,
 }
 
 impl Client {
@@ -55,9 +62,17 @@ impl Client {
     /// it reads the state again and yields the differences. It uses the fields `filter`, `payload` and `header` of `options`.
     pub fn follow_state(&self, mut options: StreamOptions) -> BoxStream<'static, Result<StateEvent>> {
         options.limit = None;
-        let (known, absent_keys, health, failure_count) = Default::default();
-        let phase = Phase::Disconnected(None);
-        let follower = Follower { client: self.clone(), options, phase, known, absent_keys, health, failure_count };
+        let follower = Follower {
+            client: self.clone(),
+            options,
+            phase: Phase::Disconnected(None),
+            known: KnownEntries::default(),
+            absent_keys: BTreeSet::new(),
+            health: None,
+            failure_count: 0,
+            roster_version: 0,
+            roster_check_time: Instant::now() + ROSTER_CHECK_INTERVAL,
+        };
         stream::try_unfold(follower, async |mut follower| Ok(Some((follower.read_event().await?, follower)))).boxed()
     }
 }
@@ -114,6 +129,7 @@ impl Follower {
                     None => {
                         let StreamOptions { silence_timeout, .. } = StreamOptions::without_follow();
                         let options = StreamOptions { silence_timeout, ..self.options.clone() };
+                        self.roster_version = self.client.get_status().await?.roster_version;
                         let state = self.client.read_state(&options, false).await?;
                         let absent_keys = self.known.list_keys();
                         Phase::Reading { entries: state.entries, end_cursor: state.end_cursor, absent_keys }
@@ -133,6 +149,13 @@ impl Follower {
                     None
                 }
             }),
+            Phase::Following { .. } if Instant::now() >= self.roster_check_time => {
+                if self.client.get_status().await?.roster_version != self.roster_version {
+                    self.phase = Phase::Disconnected(None);
+                }
+                self.roster_check_time = Instant::now() + ROSTER_CHECK_INTERVAL;
+                Ok(None)
+            }
             Phase::Following { records, cursor } => {
                 let line = records.next_event().await?.ok_or(Error::StreamClosed)?;
                 self.failure_count = 0;

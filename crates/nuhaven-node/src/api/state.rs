@@ -126,8 +126,9 @@ fn describe_incompleteness(api: &Api, heartbeat: Option<Heartbeat>, senders: &[M
     let roster = api.handle.get_roster();
     let names = Vec::from_iter(senders.iter().take(MAX_NAMED_SENDERS).map(|&sender| get_member_name(&roster, sender)));
     let count = senders.len();
-    (count > 0)
-        .then(|| format!("the node is fetching the pruned entries of {count} senders, such as {}", names.join(", ")))
+    (count > 0).then(|| {
+        format!("the node is fetching pruned entries or old rosters for {count} senders, such as {}", names.join(", "))
+    })
 }
 
 /// Read the current state

@@ -10,7 +10,7 @@ use crate::config::Limits;
 use crate::flow::Timer;
 use crate::message::Header;
 use crate::recorded::RecordedUpdates;
-use crate::roster::{Roster, RosterHistory};
+use crate::roster::{Roster, RosterHash, RosterHistory};
 use crate::sample::Samples;
 use crate::types::{MemberId, Now, Slot};
 use crate::verify::Verifier;
@@ -21,16 +21,16 @@ const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub struct CurrentState {
     member_id: MemberId,
     store: Box<dyn StateStore>,
-    /// The current and the highest missing version of the rosters that the store has.
-    roster_versions: (u16, Option<u16>),
+    /// The current roster and the highest missing version of those that the store has.
+    roster_versions: (RosterHash, Option<u16>),
     own_usage: OwnUsage,
     fetch: Fetch,
     server: Server,
     lag_timer: Timer,
 }
 
-fn get_versions(rosters: &RosterHistory) -> (u16, Option<u16>) {
-    (rosters.current_version(), rosters.find_missing_version())
+fn get_versions(rosters: &RosterHistory) -> (RosterHash, Option<u16>) {
+    (rosters.current().hash(), rosters.find_missing_version())
 }
 
 impl CurrentState {

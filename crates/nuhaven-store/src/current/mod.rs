@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `table`, `entries` | The index, in memory |
 //! | `files` | The changes of the index and the entries' messages, on disk |
-//! | `transaction` | The rules |
+//! | `transaction`, `revocations` | The rules |
 //! | `overlay` | The entries that are ahead of the log |
 //! | `updater` | Reads the log, syncs and compacts |
 //! | `transitions` | What a filtered follower needs to learn that an entry has left its filter |
@@ -14,6 +14,7 @@ mod entries;
 mod files;
 mod overlay;
 mod peers;
+mod revocations;
 mod table;
 mod transaction;
 mod transitions;
@@ -94,7 +95,12 @@ impl CurrentState {
         let table = &self.reader.shared.current_table;
         let reached_senders = table.read().overlay.as_ref().map(|overlay| overlay.list_reached_senders(&self.reader));
         self.use_updater(|updater, _| {
-            reached_senders.into_iter().for_each(|senders| table.write().release_overlay(senders));
+            if let Some(mut senders) = reached_senders {
+                let mut table = table.write();
+                // A fetch of missing entries need not pull those of the overlay.
+                senders.retain(|&sender| table.get_missing_range(sender).is_none());
+                table.remove_from_overlay(senders);
+            }
             updater.release_segments()
         })
     }
@@ -114,14 +120,16 @@ impl CurrentState {
         is_behind: bool,
     ) -> Result<StateSelection, ReadError> {
         let filter = IndexFilter::new(filter);
-        self.use_updater(|updater, _| {
+        self.use_updater(|updater, rosters| {
             let mut selection =
                 StateSelection { cursor: updater.cursor, entries: Vec::new(), incomplete_senders: Vec::new() };
             let table = self.reader.shared.current_table.read();
             for (layer_index, layer) in table.iter_layers().enumerate() {
                 for (&sender, sender_table) in layer.senders.iter().filter(|(sender, _)| filter.admits_sender(**sender))
                 {
-                    selection.incomplete_senders.extend(sender_table.status.last_missing.map(|_| sender));
+                    let is_incomplete = sender_table.status.last_missing.is_some()
+                        || sender_table.may_have_revoked_entry(sender, rosters);
+                    selection.incomplete_senders.extend((is_incomplete && layer_index == 0).then_some(sender));
                     let overlay =
                         table.overlay.as_ref().filter(|_| is_behind || table.get_missing_range(sender).is_some());
                     let matches = sender_table.entries.iter_unordered().filter(|entry| {

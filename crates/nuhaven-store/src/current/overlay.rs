@@ -56,10 +56,9 @@ impl Overlay {
 }
 
 impl Table {
-    /// Removes the overlay's part for each of `senders`, unless a fetch of missing entries can use it.
-    pub fn release_overlay(&mut self, senders: impl IntoIterator<Item = MemberId>) {
+    pub fn remove_from_overlay(&mut self, senders: impl IntoIterator<Item = MemberId>) {
         let Some(mut overlay) = self.overlay.take() else { return };
-        for sender in senders.into_iter().filter(|&sender| self.get_missing_range(sender).is_none()) {
+        for sender in senders {
             overlay.table.remove_sender(sender);
             overlay.listed.remove(&sender);
         }
@@ -70,9 +69,6 @@ impl Table {
 impl Transaction<'_> {
     pub fn apply_prefetched_range(&mut self, fetched: FetchedRange, unix_micros: u64) {
         let (sender, listed) = (fetched.range.first.sender, fetched.range.first.seq..=fetched.last);
-        if self.is_revoked(sender) {
-            return;
-        }
         let entries = self.collect_entries(&fetched, unix_micros, |table, subject, seq| {
             table.find_subject(sender, subject).is_none_or(|entry| entry.seq <= seq)
         });

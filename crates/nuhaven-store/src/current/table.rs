@@ -99,6 +99,8 @@ pub enum Change<'a> {
     Insert(MemberId, Cow<'a, IndexEntry>),
     Remove(MemberId, Seq),
     Status(MemberId, Status),
+    /// It sets [`SenderTable::revoking_version`].
+    Revocation(MemberId, u16),
 }
 
 /// The progress of the fetch of a sender's missing entries. A restart begins it again.
@@ -117,6 +119,8 @@ pub struct SenderTable {
     by_expiry: BTreeSet<(u64, Seq)>,
     pub size: StateSize,
     pub status: Status,
+    /// The highest roster version that revokes the sender, or 0.
+    pub revoking_version: u16,
     /// Present while [`Status::last_missing`] is.
     pub fetch: Option<FetchProgress>,
     /// The last update with a subject that this process has applied.
@@ -216,6 +220,7 @@ impl Table {
             Change::Insert(sender, entry) => self.insert_entry(sender, entry.into_owned()),
             Change::Remove(sender, seq) => self.remove_entry(sender, seq),
             Change::Status(sender, status) => self.get_sender(sender).status = status,
+            Change::Revocation(sender, version) => self.get_sender(sender).revoking_version = version,
         }
     }
 

@@ -42,14 +42,10 @@ impl Transaction<'_> {
         self.table.apply_change(change);
     }
 
-    pub fn is_revoked(&self, sender: MemberId) -> bool {
-        self.rosters.current().roster().members.get(sender.index()).is_some_and(|member| member.is_revoked)
-    }
-
     /// Applies the record before `position`. The result depends only on the sender's updates and their rosters, and on no clock.
     pub fn apply_record(&mut self, position: u64, Delivery { header, payload, notes }: Delivery) {
         let (Slot { sender, seq }, values) = (header.origin_slot(), header.attribute_values());
-        let Some(subject) = values.subject.filter(|_| !self.is_revoked(sender)) else { return };
+        let Some(subject) = values.subject.filter(|_| !self.table.get_sender(sender).is_revoked(seq)) else { return };
         let (subject_hash, timestamp_micros) = (self.table.hasher.hash_subject(subject), header.timestamp_micros());
         while let Some(expired_seq) = { self.table.get_sender(sender).iter_expired(timestamp_micros).next() } {
             self.apply_change(Change::Remove(sender, expired_seq));
@@ -120,7 +116,10 @@ impl Transaction<'_> {
         is_needed: impl Fn(&Table, &str, Seq) -> bool,
     ) -> Vec<IndexEntry> {
         let collect_entry = |&reference: &MessageRef| {
-            let seq = reference.slot.seq;
+            let Slot { sender, seq } = reference.slot;
+            if self.table.get_sender(sender).is_revoked(seq) {
+                return None;
+            }
             if let Some(entry) = self.table.iter_layers().find_map(|table| table.find_entry(reference)) {
                 return is_needed(self.table, &entry.subject, seq).then(|| entry.clone());
             }
@@ -137,8 +136,8 @@ impl Transaction<'_> {
 
     /// Makes the entries of a sender up to `last` subject to a fetch.
     pub fn mark_missing(&mut self, Slot { sender, seq: last }: Slot) {
-        if !self.is_revoked(sender) {
-            let table = self.table.get_sender(sender);
+        let table = self.table.get_sender(sender);
+        if !table.is_revoked(last) {
             let status = Status { last_missing: table.status.last_missing.max(Some(last)), ..table.status };
             table.fetch = Some(create_progress(self.reader, sender));
             self.apply_change(Change::Status(sender, status));
@@ -204,19 +203,5 @@ impl Transaction<'_> {
         progress.first = Seq(last.0.saturating_add(1));
         table.fetch = (!is_complete).then_some(progress);
         self.apply_change(Change::Status(sender, status));
-    }
-
-    /// Removes the entries of the revoked members.
-    pub fn remove_revoked_senders(&mut self) {
-        for sender in Vec::from_iter(self.table.senders.keys().copied().filter(|&sender| self.is_revoked(sender))) {
-            for seq in Vec::from_iter(self.table.get_sender(sender).entries.iter_unordered().map(|entry| entry.seq)) {
-                self.apply_change(Change::Remove(sender, seq));
-            }
-            self.apply_change(Change::Status(sender, Status::default()));
-            self.table.senders.remove(&sender);
-        }
-        let overlay_senders = self.table.overlay.iter().flat_map(|overlay| overlay.table.senders.keys().copied());
-        let revoked_senders = Vec::from_iter(overlay_senders.filter(|&sender| self.is_revoked(sender)));
-        self.table.release_overlay(revoked_senders);
     }
 }

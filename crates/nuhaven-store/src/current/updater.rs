@@ -3,10 +3,11 @@
 use std::borrow::Cow;
 
 use nuhaven_proto::message::AttributeFilter;
-use nuhaven_proto::roster::RosterHistory;
+use nuhaven_proto::roster::{RosterHash, RosterHistory};
 use nuhaven_proto::types::Slot;
 
 use super::files::{BlockBuilder, FILE_SIZE, Files, read_range};
+use super::revocations::list_revoking_versions;
 use super::table::{Change, IndexEntry, Status};
 use super::transaction::{Transaction, create_progress};
 use super::transitions::Transitions;
@@ -23,8 +24,8 @@ pub struct Updater {
     pub transitions: Transitions,
     /// Keeps the records that a crash would make this updater read again.
     follower: Follower,
-    /// The roster version whose revocations are applied.
-    roster_version: u16,
+    /// The current roster and the highest missing version of the rosters whose revocations are applied.
+    applied_rosters: Option<(RosterHash, Option<u16>)>,
 }
 
 impl Updater {
@@ -44,7 +45,7 @@ impl Updater {
         *reader.shared.current_table.write() = table;
         let cursor = files.written_cursor;
         let (transitions, follower) = (Transitions::new(cursor.position), reader.register_follower(cursor));
-        Ok(Self { reader: reader.clone(), files, cursor, transitions, follower, roster_version: 0 })
+        Ok(Self { reader: reader.clone(), files, cursor, transitions, follower, applied_rosters: None })
     }
 
     fn file_system(&self) -> &dyn FileSystem {
@@ -54,9 +55,14 @@ impl Updater {
     fn start_block(&mut self) -> Result<BlockBuilder, StoreError> {
         let shared = &self.reader.shared;
         self.files.start_block(&*shared.file_system, |block| {
-            let table = shared.current_table.read();
-            let statuses = table.senders.iter().filter(|(_, table)| table.status != Status::default());
-            statuses.for_each(|(&sender, table)| block.add_change(&Change::Status(sender, table.status)));
+            for (&sender, table) in &shared.current_table.read().senders {
+                if table.status != Status::default() {
+                    block.add_change(&Change::Status(sender, table.status));
+                }
+                if table.revoking_version > 0 {
+                    block.add_change(&Change::Revocation(sender, table.revoking_version));
+                }
+            }
         })
     }
 
@@ -96,8 +102,10 @@ impl Updater {
 
     /// Applies the log up to `end`. The outer error is a failed write, and the inner one a failed read.
     pub fn apply_log(&mut self, rosters: &RosterHistory, end: Cursor) -> Result<Result<(), ReadError>, StoreError> {
-        if std::mem::replace(&mut self.roster_version, rosters.current_version()) != self.roster_version {
-            self.run_transaction(rosters, |transaction| transaction.remove_revoked_senders())?;
+        let held_rosters = (rosters.current().hash(), rosters.find_missing_version());
+        if self.applied_rosters.replace(held_rosters) != Some(held_rosters) {
+            let versions = list_revoking_versions(rosters);
+            self.run_transaction(rosters, |transaction| transaction.apply_revocations(versions))?;
         }
         let attributes = AttributeFilter { subjects: vec!["*".to_owned()], ..AttributeFilter::default() };
         let filter = Filter { attributes, ..Filter::default() };

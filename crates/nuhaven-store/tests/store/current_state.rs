@@ -7,7 +7,7 @@ use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{AttributeValues, Content, Message};
 use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
 use nuhaven_proto::storage::{Gap, Record};
-use nuhaven_proto::types::{MemberId, MessageId, Seq};
+use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
 use nuhaven_store::*;
 
 use crate::support::{TestStore, create_config, create_slot, sign_content};
@@ -229,6 +229,55 @@ fn prefetched_entry_outlives_compactions_and_spares_the_pull_after_a_gap() {
     drop((store, state));
     let (_store, state) = open_state(&disk, 1);
     assert_eq!(read_state(&state, 0), (list_ids([&proven]), Vec::new()));
+}
+
+#[test]
+fn reinstated_sender_has_no_entry_from_before_its_revocation_whenever_the_rosters_arrive() {
+    let first = create_rosters().current().clone();
+    let revoking = first.create_successor([0; 32], |draft| draft.members[1].is_revoked = true).unwrap();
+    let reinstating = revoking.create_successor([0; 32], |draft| {
+        (draft.members[1].is_revoked, draft.members[1].keys) = (false, NodeKey::from_seed([9; 32]).public_keys());
+    });
+    let [first, revoking, reinstating] = [&first, &revoking, &reinstating.unwrap()];
+    let set_rosters = |state: &CurrentState, held: &[&SignedRoster]| {
+        let mut rosters = RosterHistory::new(first.clone(), &[]).unwrap();
+        held.iter().for_each(|&roster| _ = rosters.insert(roster.clone()).unwrap());
+        EngineStateStore(state.clone(), drop).set_rosters(&rosters);
+    };
+    let forged = sign_update(1, 0, set_subject("bridge/2"), 10);
+    let content = Content { attributes: set_subject("road/9").encode().unwrap(), ..Content::default() };
+    let genuine = sign_content(Slot { sender: MemberId(1), seq: Seq::new(3, 1, 0) }, 1, content);
+    let expected = (list_ids([&genuine]), Vec::new());
+    let schedules =
+        [[vec![], vec![revoking]], [vec![], vec![]], [vec![revoking, reinstating], vec![revoking, reinstating]]];
+    for [before_record, after_record] in schedules {
+        let disk = MemoryFileSystem::default();
+        let (mut store, state) = open_state(&disk, 0);
+        set_rosters(&state, &before_record);
+        store.deliver_messages(std::slice::from_ref(&forged));
+        state.apply_log().unwrap();
+        set_rosters(&state, &after_record);
+        state.apply_log().unwrap();
+        set_rosters(&state, &[revoking, reinstating]);
+        store.deliver_messages(std::slice::from_ref(&genuine));
+        assert_eq!(read_state(&state, 0), expected);
+
+        // A peer's listing cannot revive it.
+        let last = Slot { sender: MemberId(1), seq: Seq::new(3, 1, 5) };
+        store.commit_records(&[Record::Gap(Gap { first_index: 1, last, last_id: None })]);
+        apply_fetch(&state, get_missing_range(&state), &[forged.clone(), genuine.clone()]);
+        assert_eq!(read_state(&state, 0), expected);
+
+        // A restart with a branch of the roster that lacks the revocation must fetch the removed entries.
+        state.sync_files().unwrap();
+        drop((store, state));
+        assert_eq!(read_state(&open_state(&disk, 1).1, 0).1, [MemberId(1)]);
+    }
+
+    let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+    store.deliver_messages(&[forged]);
+    EngineStateStore(state.clone(), drop).set_rosters(&RosterHistory::new(reinstating.clone(), &[]).unwrap());
+    assert_eq!(read_state(&state, 0).1, [MemberId(1)], "a missing version may be a revocation");
 }
 
 #[test]

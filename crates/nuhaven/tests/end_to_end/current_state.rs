@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::support::{Testnet, wait_until};
 
 #[test]
-fn follower_removes_an_expired_entry_and_one_that_has_ended_while_its_node_was_down() {
+fn follower_removes_entries_at_their_expiry_after_an_outage_and_at_a_revocation() {
     let testnet = Testnet::start(4);
     let publish_update = |options: &str| {
         testnet.spawn_client(0, &format!("publish --timeout-ms 60000 --priority urgent {options}")).expect_success()
@@ -36,6 +36,12 @@ fn follower_removes_an_expired_entry_and_one_that_has_ended_while_its_node_was_d
     wait_until("the follower continues", || list_changes().len() == 7);
     assert_eq!(list_changes(), ["+kept", "+ended", "+brief", "-brief", "+added", "-ended", "+last"]);
     assert!(follower.read_stderr().contains("changes are delayed"));
+
+    testnet.spawn_command("roster revoke testnet/roster.bin --name node-0000").expect_success();
+    testnet.spawn_command("roster sign testnet/roster.bin --yes --key testnet/testnet-authority.key").expect_success();
+    testnet.spawn_client(1, "roster apply testnet/roster.bin").expect_success();
+    wait_until("the revocation", || list_changes().len() == 10);
+    assert_eq!(list_changes()[7..], ["-added", "-kept", "-last"]);
 }
 
 #[test]
