@@ -1,12 +1,15 @@
-"""Records client traffic while nodes fail, and has nuhaven-oracle judge the record."""
+"""Records client traffic while nodes fail, and has nuhaven-oracle and the feature rules judge the record."""
 
 import argparse
+import json
 import subprocess
 import sys
 from pathlib import Path
 
 from promise_check.connection import Connection
 from promise_check.coverage import check_coverage
+from promise_check.features.history import load_history
+from promise_check.features.rules import judge_features
 from promise_check.federation import ROSTER_CHANGES, change_roster, load_nodes, prepare_federation, start_node
 from promise_check.local import DEFAULT_FAULT_KINDS, LOCAL_FAULT_KINDS, run_local
 from promise_check.partitions import is_in_namespace, run_in_namespace
@@ -54,7 +57,11 @@ def create_parser() -> argparse.ArgumentParser:
         command.add_argument("--rate", type=float, default=300, help="messages per second, over all nodes")
         command.add_argument("--max-payload-size", type=int, default=65536)
         command.add_argument("--no-first-attempt", action="store_true", help="for nodes of release 0.6.0 or earlier")
+        command.add_argument("--python-package", action="store_true", help="also use the installed package nuhaven")
         command.add_argument("--seed", type=int, default=1)
+    record.add_argument("--binary", type=Path, help="the nuhaven executable, to also run its subscribe command")
+    for command in (record, check, local):
+        command.add_argument("--no-features", action="store_true", help="for nodes of release 0.7.0 or earlier")
     prepare.add_argument("--hosts", nargs="+", required=True, help="host names or IPv4 addresses")
     prepare.add_argument("--nodes-per-host", type=int, default=3)
     prepare.add_argument("--listen-address", default="0.0.0.0")
@@ -73,7 +80,7 @@ def create_parser() -> argparse.ArgumentParser:
     local.add_argument("--fault-kinds", nargs="*", choices=LOCAL_FAULT_KINDS, default=DEFAULT_FAULT_KINDS)
     local.add_argument("--fault-interval", type=float, default=6, help="mean seconds between faults")
     for command in (check, local):
-        command.add_argument("--json", action="store_true", help="print the verdict as JSON")
+        command.add_argument("--json", action="store_true", help="print each verdict as one JSON line")
         command.add_argument("--oracle", type=Path, default=DEFAULT_ORACLE, help="the nuhaven-oracle executable")
     return parser
 
@@ -82,7 +89,18 @@ def print_verdict(arguments: argparse.Namespace, faults: list[Fault]) -> int:
     write_schedule(arguments.record, faults)
     check_coverage(arguments.record, faults, load_nodes(arguments.record))
     command = [arguments.oracle, arguments.record, *(["--json"] if arguments.json else [])]
-    return subprocess.run(command, check=False).returncode
+    status = subprocess.run(command, check=False).returncode
+    if arguments.no_features:
+        return status
+    history = load_history(arguments.record, faults)
+    verdict = judge_features(history)
+    lines = [f"{name}: {count}" for name, count in verdict["counts"].items()]
+    lines += [f"{finding['rule']}: {finding['message']}" for finding in verdict["findings"]]
+    lines.append(f"feature violations: {verdict['finding_counts']}")
+    print(json.dumps(verdict) if arguments.json else "\n".join(lines))
+    for observation in history.observations["overtaken_client"]:
+        raise ValueError(f"{observation['message']}, so the record lacks a part of that log")
+    return max(status, int(bool(verdict["findings"])))
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -130,7 +148,14 @@ def run_command(arguments: argparse.Namespace) -> int:
     if arguments.command == "local" and "partition" in arguments.fault_kinds and not is_in_namespace():
         return run_in_namespace([sys.executable, *sys.argv])
     workload = Workload(
-        arguments.duration, arguments.rate, arguments.seed, arguments.max_payload_size, not arguments.no_first_attempt
+        arguments.duration,
+        arguments.rate,
+        arguments.seed,
+        arguments.max_payload_size,
+        has_first_attempt=not arguments.no_first_attempt,
+        has_features=not arguments.no_features,
+        binary=arguments.binary and arguments.binary.resolve(),
+        has_package=arguments.python_package,
     )
     arguments.record.mkdir(parents=True)
     if arguments.command == "record":

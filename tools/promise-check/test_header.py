@@ -9,6 +9,7 @@ from promise_check.header import list_forged_fields
 
 PAYLOAD = b"Route 9 is closed"
 PREV, LINK, PRIOR = "11" * 32, "22" * 32, "33" * 32
+ATTRIBUTES = b"\x01\x06\x00road/9" + b"\x04\x01\x00\x02"
 
 
 def create_record(version: int, prior_kind: int) -> dict[str, Any]:
@@ -20,8 +21,9 @@ def create_record(version: int, prior_kind: int) -> dict[str, Any]:
             (1_500_000).to_bytes(8, "little") + bytes(16),
             len(PAYLOAD).to_bytes(4, "little") + blake3(PAYLOAD).digest(),
             bytes([1, 1, 10]),
-            bytes([prior_kind]) + bytes(20) if version == 2 else b"",
+            bytes([prior_kind, 0, 0, len(ATTRIBUTES)]) + bytes(17) if version == 2 else b"",
             *(bytes(10) + bytes.fromhex(reference) for reference in references),
+            ATTRIBUTES if version == 2 else b"",
             b"text/plain",
         ]
     )
@@ -36,6 +38,7 @@ def create_record(version: int, prior_kind: int) -> dict[str, Any]:
         "payload": base64.b64encode(PAYLOAD).decode(),
         "size": len(PAYLOAD),
         "timestamp": "1970-01-01T00:00:01.500000Z",
+        **({"subject": "road/9", "priority": "urgent"} if version == 2 else {}),
     }
 
 
@@ -56,5 +59,7 @@ class HeaderTest(unittest.TestCase):
             self.assertEqual(list_forged_fields(record), [])
             self.assertEqual(list_forged_fields(record | {"links": [], "unverified_links": [LINK]}), [])
             self.assertEqual(list_forged_fields(record | {"seq": "9", "origin_seq": "7"}), [])
+            for attribute in ({"subject": "road/8"}, {"priority": "important"}, {"cancel": True}):
+                self.assertEqual(list_forged_fields(record | attribute), ["attributes"])
             for name, value in alterations.items():
                 self.assertEqual(list_forged_fields(record | {name: value}), [name])

@@ -25,6 +25,8 @@ pub struct History {
     /// The honest nodes that were observed. A run on several hosts has one history per host.
     pub nodes: Vec<NodeHistory>,
     pub subscribers: Vec<Subscriber>,
+    /// The updates that may pass others. The promise check has the rules for their order.
+    pub urgent_updates: HashSet<u32>,
     /// Violations that clients noticed directly, such as a wrong payload.
     pub violations: Violations,
     /// When the observation ended.

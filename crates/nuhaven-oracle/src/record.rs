@@ -40,6 +40,7 @@ enum Reader {
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 enum Line {
     Exchange { node: usize, key: String, size: u32, links: Option<Vec<Id>>, start: f64, end: f64, response: Response },
+    Urgent { key: String },
     Delivery(Box<DeliveryLine>),
     Gap { reader: Reader, time: f64, sender: usize, first_seq: Seq, last_seq: Seq, is_pruned_prefix: bool },
     OpenLog { node: usize, time: f64 },
@@ -128,6 +129,10 @@ impl RecordParser {
                 if start < known.at {
                     *known = Update { at: start, sender: node, size };
                 }
+            }
+            Line::Urgent { key } => {
+                let update = self.intern_key(key);
+                self.history.urgent_updates.insert(update);
             }
             Line::Delivery(line) => {
                 let DeliveryLine { id, sender, origin_seq, prev, mut links, timestamp_micros, size, signature, .. } =

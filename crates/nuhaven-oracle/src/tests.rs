@@ -34,6 +34,9 @@ struct Fixture {
     skipped_message: Option<usize>,
     /// The node, the messages and the outcome of each stream of one subscriber, from 30 s on.
     streams: Vec<(usize, Vec<usize>, StreamOutcome)>,
+    urgent_update: Option<usize>,
+    /// How many gaps of [`READER`] stand for what it had pruned before its client started.
+    pruned_gap_count: usize,
     end_ms: u64,
 }
 
@@ -82,6 +85,8 @@ impl Fixture {
             logs: vec![log; BYZANTINE],
             skipped_message: None,
             streams: Vec::new(),
+            urgent_update: None,
+            pruned_gap_count: 0,
             end_ms: 120_000,
         };
         for (update, at) in [(FIRST, 10), (REPLY, 110), (SECOND, 120)] {
@@ -143,6 +148,8 @@ impl Fixture {
 
     fn build_history(&self) -> History {
         let mut history = History { nodes: self.nodes.clone(), end: to_time(self.end_ms), ..History::default() };
+        history.nodes[READER].log.pruned_gap_count = self.pruned_gap_count;
+        history.urgent_updates.extend(self.urgent_update.map(|update| update as u32));
         for (node, lines) in history.nodes.iter_mut().zip(&self.logs) {
             for (at, line) in lines.clone() {
                 match line {
@@ -252,6 +259,8 @@ fn dependencies_precede_their_message() {
     fixture.assert_mutation(&[], |_| {});
     fixture.assert_mutation(&[CausalOrder], |run| run.logs[READER].swap(FIRST, REPLY));
     fixture.assert_mutation(&[CausalOrder], |run| run.get_record(READER, REPLY).1.unverified_links.clear());
+    fixture.pruned_gap_count = 1;
+    fixture.assert_mutation(&[], |run| run.get_record(READER, REPLY).1.unverified_links.clear());
 }
 
 #[test]
@@ -265,6 +274,12 @@ fn sender_has_one_chain_in_the_order_of_acceptance() {
     };
     fixture.assert_mutation(&[NoReordering], |run| delay_first_request(run, 125));
     fixture.assert_mutation(&[], |run| delay_first_request(run, 115));
+    for (urgent_update, expected) in [(FIRST, &[][..]), (SECOND, &[NoReordering])] {
+        fixture.assert_mutation(expected, |run| {
+            delay_first_request(run, 125);
+            run.urgent_update = Some(urgent_update);
+        });
+    }
 }
 
 #[test]

@@ -6,7 +6,9 @@ import json
 import socket
 import ssl
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -22,8 +24,16 @@ SOCKET_TIMEOUT_SECONDS = 5
 @dataclass
 class Response:
     status: int
-    body: dict[str, Any] = field(default_factory=dict)
-    has_retry_after: bool = False
+    content: bytes = b""
+    # The names are in lower case.
+    headers: dict[str, str] = field(default_factory=dict)
+
+    @cached_property
+    def body(self) -> dict[str, Any]:
+        return dict(json.loads(self.content or b"{}"))
+
+    def parse_lines(self) -> list[dict[str, Any]]:
+        return [json.loads(line) for line in self.content.splitlines()]
 
 
 class Connection:
@@ -49,10 +59,29 @@ class Connection:
                 self.https.connect()
             failure_status = NO_RESPONSE
             response = self.open_response(path, body, headers)
-            return Response(response.status, json.loads(response.read() or b"{}"), "Retry-After" in response.headers)
+            fields = {name.lower(): value for name, value in response.headers.items()}
+            return Response(response.status, response.read(), fields)
         except TRANSPORT_ERRORS:
             self.https.close()
             return Response(failure_status)
+
+    def stream_lines(self, path: str, body: bytes | None = None) -> Iterator[dict[str, Any]]:
+        """The last item is {"error": {"status": status}} after an error, and has status 200 at a clean end."""
+        try:
+            response = self.open_response(path, body)
+            partial_line = b""
+            # Unlike readline, read1 raises IncompleteRead for a truncated chunked body.
+            while response.status == 200 and (chunk := response.read1(1 << 20)):
+                *lines, partial_line = (partial_line + chunk).split(b"\n")
+                for line in map(json.loads, lines):
+                    yield line
+                    if "error" in line:
+                        return
+            yield {"error": {"status": response.status}}
+        except TRANSPORT_ERRORS:
+            return
+        finally:
+            self.https.close()
 
     def apply_roster(self, federation: Path, version: int) -> None:
         roster, start = get_roster_file(federation, version).read_bytes(), time.time()

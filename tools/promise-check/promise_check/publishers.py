@@ -5,14 +5,13 @@ import threading
 import time
 from collections import deque
 from dataclasses import dataclass, replace
-from datetime import UTC, datetime
 from pathlib import Path
-
-from blake3 import blake3
+from urllib.parse import urlencode
 
 from .connection import NO_RESPONSE, NOT_SENT, Connection, Response
 from .federation import Node
 from .record import RecordWriter
+from .updates import clamp_size, derive_attributes, encode_attributes, format_time, generate_key, generate_payload
 
 RETRY_INTERVAL_SECONDS = 0.25
 # How long after the end of the workload a client repeats a request that its node refuses.
@@ -36,6 +35,11 @@ class Workload:
     max_payload_size: int
     # Releases up to 0.6.0 refuse the parameter first_attempt.
     has_first_attempt: bool
+    # Whether clients use attributes and the features of release 0.8.0.
+    has_features: bool
+    # The executable for `nuhaven subscribe`, and whether clients also use the Python package.
+    binary: Path | None
+    has_package: bool
     # The Unix time until which the nodes run an earlier release. Until then, requests have only its parameters.
     upgrade_time: float = 0
 
@@ -46,7 +50,7 @@ class Workload:
 
 @dataclass(frozen=True)
 class Publication:
-    """`key` is both the idempotency key and the content type, and determines the payload."""
+    """`key` is the idempotency key and the content type, and determines the payload and the attributes."""
 
     key: str
     size: int
@@ -56,8 +60,14 @@ class Publication:
     first_attempt: str | None = None
 
 
-def generate_payload(key: str, size: int) -> bytes:
-    return bytes(blake3(key.encode()).digest(size))
+def encode_query(key: str) -> str:
+    """Returns the attributes of the update `key` as query parameters, each with a leading ampersand."""
+    attributes = encode_attributes(derive_attributes(key))
+    if "bbox" in attributes:
+        attributes["bbox"] = ",".join(map(str, attributes["bbox"]))
+    if "cancel" in attributes:
+        attributes["cancel"] = "true"
+    return f"&{urlencode(attributes)}" if attributes else ""
 
 
 def convert_response(response: Response) -> object:
@@ -85,6 +95,8 @@ class Publishers:
         self.is_pruning = is_pruning
         # The cursor client adds to it.
         self.delivered_ids: deque[str] = deque(maxlen=64)
+        # Old entries of the current state, whose records may be pruned.
+        self.entry_ids: list[str] = []
         self.saved_publications: deque[Publication] = deque(maxlen=200)
         self.saved_lock = threading.Lock()
         self.accepted_publications: dict[str, Publication] = {}
@@ -94,35 +106,26 @@ class Publishers:
 
     def send_request(self, connection: Connection, publication: Publication, payload: bytes) -> Response:
         query = f"timeout_ms={publication.timeout_ms}" + "".join(f"&link={link}" for link in publication.links)
+        query += encode_query(publication.key)
         if publication.may_queue and self.is_upgraded():
             query += "&queue=true"
         if publication.first_attempt and self.workload.has_first_attempt and self.is_upgraded():
             query += f"&first_attempt={publication.first_attempt}"
         headers = {"Content-Type": publication.key, "Idempotency-Key": publication.key}
         response = connection.send_request(f"/v1/messages?{query}", payload, headers)
-        if response.status in (429, 503) and not response.has_retry_after:
+        if response.status in (429, 503) and "retry-after" not in response.headers:
             self.writer.write_violation("liveness", f"{self.node.name} answered {response.body} without Retry-After")
         return response
 
-    def record_exchange(
-        self, publication: Publication, links: list[str] | None, start: float, response: Response
-    ) -> None:
-        if response.status != NOT_SENT:
-            self.writer.write_line(
-                "exchange",
-                node=self.node.index,
-                key=publication.key,
-                size=publication.size,
-                links=links,
-                start=start,
-                end=time.time(),
-                response=convert_response(response),
-            )
+    def record_exchange(self, publication: Publication, links: list[str] | None, start: float, result: object) -> None:
+        fields = {"key": publication.key, "size": publication.size, "links": links, "start": start, "end": time.time()}
+        self.writer.write_line("exchange", node=self.node.index, response=result, **fields)
 
     def send_publication(self, connection: Connection, publication: Publication) -> Response:
         start = time.time()
         response = self.send_request(connection, publication, generate_payload(publication.key, publication.size))
-        self.record_exchange(publication, publication.links, start, response)
+        if response.status != NOT_SENT:
+            self.record_exchange(publication, publication.links, start, convert_response(response))
         if response.status == 202:
             self.accepted_publications[response.body["id"]] = publication
         return response
@@ -130,10 +133,14 @@ class Publishers:
     def create_publication(self, generator: random.Random, pending_link: str | None) -> Publication:
         (size_range,) = generator.choices(list(PAYLOAD_SIZE_WEIGHTS), list(PAYLOAD_SIZE_WEIGHTS.values()))
         (link_count,) = generator.choices(list(LINK_COUNT_WEIGHTS), list(LINK_COUNT_WEIGHTS.values()))
-        candidates = [*filter(None, [pending_link]), *reversed(self.delivered_ids.copy())]
+        entry_ids = self.entry_ids.copy() if generator.random() < 0.02 else []
+        candidates = [*filter(None, [pending_link]), *entry_ids[:1], *reversed(self.delivered_ids.copy())]
+        key = generate_key(generator, time.time() if self.workload.has_features else None)
+        if derive_attributes(key).get("priority") == "urgent":
+            self.writer.write_line("urgent", key=key)
         return Publication(
-            key=f"test/{generator.getrandbits(64):016x}",
-            size=min(generator.randint(*size_range), self.workload.max_payload_size),
+            key=key,
+            size=clamp_size(key, min(generator.randint(*size_range), self.workload.max_payload_size)),
             links=list(dict.fromkeys(candidates))[:link_count],
             timeout_ms=0 if generator.random() < 0.3 else 2000,
             may_queue=generator.random() < 0.5,
@@ -147,7 +154,7 @@ class Publishers:
             time.sleep(max(0, next_time - time.time()))
             publication = self.create_publication(generator, pending_link)
             retried_statuses = {NOT_SENT, NO_RESPONSE, 403, 429, 503, *([202] if generator.random() < 0.5 else [])}
-            first_attempt = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+            first_attempt = format_time(time.time_ns() // 1000)
             response, attempt_count = self.send_publication(connection, publication), 1
             publication = replace(publication, timeout_ms=2000, first_attempt=first_attempt)
             if response.status == NO_RESPONSE and generator.random() < 0.1:
@@ -181,5 +188,6 @@ class Publishers:
     def read_outbox(self) -> None:
         connection = Connection(self.federation, self.node)
         for message_id, publication in self.accepted_publications.items():
-            start = time.time()
-            self.record_exchange(publication, None, start, connection.send_request(f"/v1/outbox/{message_id}"))
+            start, response = time.time(), connection.send_request(f"/v1/outbox/{message_id}")
+            if response.status != NOT_SENT:
+                self.record_exchange(publication, None, start, convert_response(response))

@@ -8,16 +8,18 @@ import time
 from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-from .connection import NO_RESPONSE, TRANSPORT_ERRORS, Connection, Response
+from .connection import NO_RESPONSE, Connection, Response
 from .federation import Node, load_nodes
-from .header import list_forged_fields, list_signed_links, parse_micros
-from .publishers import generate_payload
-from .record import RecordWriter
+from .header import list_forged_fields, list_signed_links
+from .record import INDEX_BIT_COUNT, RecordWriter
+from .updates import decode_attributes, derive_attributes, generate_payload, parse_micros
 
 POLL_INTERVAL_SECONDS = 0.1
-INDEX_BIT_COUNT = 18
+RECENT_LINE_COUNT = 1000
+# A node keeps unread records for this long after its start.
+MAX_READ_DELAY_SECONDS = 5
 MAX_RECORD_COUNT = 2**64 - 1
 OLDEST_RECORD_PATH = "/v1/deliveries?limit=1&payload=false"
 
@@ -27,19 +29,56 @@ Reader = dict[str, int]
 Checkpoint = dict[tuple[int, int], int]
 
 
+class RecentLine(NamedTuple):
+    """A gap has only a cursor."""
+
+    cursor: str
+    id: str | None
+    timestamp: str | None
+
+
+def convert_line(line: dict[str, Any]) -> object:
+    """Returns the id of a delivery, or the sender, first seq and last seq of a gap."""
+    gap = line.get("gap", line)
+    return line["id"] if "id" in line else [gap["sender_id"], int(gap["first_seq"]), int(gap["last_seq"])]
+
+
+def list_false_fields(record: dict[str, Any], sender_name: str) -> list[str]:
+    """Compares a record with its signed header, if it has one, and with the request that its key determines."""
+    key = record["content_type"]
+    comparisons = {
+        "sender": record["sender"] == sender_name,
+        "requested attributes": decode_attributes(record) == derive_attributes(key),
+        "requested payload": "payload" not in record
+        or base64.b64decode(record["payload"]) == generate_payload(key, record["size"]),
+    }
+    forged_fields = list_forged_fields(record) if "header" in record else []
+    return forged_fields + [name for name, is_equal in comparisons.items() if not is_equal]
+
+
 class Readers:
     def __init__(
-        self, federation: Path, node: Node, writer: RecordWriter, upgrade_time: float, delivered_ids: deque[str]
+        self,
+        federation: Path,
+        node: Node,
+        writer: RecordWriter,
+        feature_writer: RecordWriter,
+        upgrade_time: float,
+        delivered_ids: deque[str],
     ) -> None:
         self.federation = federation
         self.nodes = load_nodes(federation)
         self.node = node
         self.writer = writer
+        self.feature_writer = feature_writer
+        self.recent_lines: deque[RecentLine] = deque(maxlen=RECENT_LINE_COUNT)
         self.upgrade_time = upgrade_time
         self.delivered_ids = delivered_ids
         self.stopped = threading.Event()
         self.cursor_connection = Connection(federation, node)
         self.cursor: str | None = None
+        # The age of the last record when the cursor client read it, in seconds.
+        self.read_delay = 0.0
 
     def record_gap(self, reader: Reader, sender_id: int, first_seq: int, last_seq: int, is_pruned_prefix: bool) -> None:
         seqs = {"first_seq": first_seq, "last_seq": last_seq}
@@ -47,17 +86,13 @@ class Readers:
             "gap", reader=reader, time=time.time(), sender=sender_id, is_pruned_prefix=is_pruned_prefix, **seqs
         )
 
+    def check_record(self, node: Node, record: dict[str, Any]) -> None:
+        if false_fields := list_false_fields(record, self.nodes[record["sender_id"]].name):
+            self.writer.write_violation("authenticity", f"{node.name} has false {false_fields} in {record['id']}")
+
     def record_delivery(self, reader: Reader, node: Node, record: dict[str, Any]) -> None:
         """A node's log is timed by `delivered_at`, so that the recorder's own delay is no part of any time limit."""
-        forged_fields = list_forged_fields(record) if "header" in record else []
-        if record["sender"] != self.nodes[record["sender_id"]].name:
-            forged_fields.append("sender")
-        if "payload" in record and base64.b64decode(record["payload"]) != generate_payload(
-            record["content_type"], record["size"]
-        ):
-            forged_fields.append("payload")
-        if forged_fields:
-            self.writer.write_violation("authenticity", f"{node.name} has false {forged_fields} in {record['id']}")
+        self.check_record(node, record)
         marks = {
             "is_late": record.get("late"),
             "is_alias": "duplicate_of" in record,
@@ -97,35 +132,35 @@ class Readers:
     def read_stream(
         self, connection: Connection, reader: Reader, query: str, body: bytes | None = None
     ) -> Iterator[dict[str, Any]]:
-        """Records and yields entries. Yields {"status": status} for an error, and status 200 at a clean end."""
+        """Records and yields entries. The last one has the `status` of an error, or 200 at a clean end."""
         if time.time() > self.upgrade_time:
             query += "&header=true&aliases=true"
-        try:
-            response = connection.open_response(f"/v1/deliveries?{query}", body)
-            partial_line = b""
-            # Unlike readline, read1 raises IncompleteRead for a truncated chunked body.
-            while response.status == 200 and (chunk := response.read1(1 << 20)):
-                *lines, partial_line = (partial_line + chunk).split(b"\n")
-                for line in map(json.loads, lines):
-                    if "error" in line:
-                        yield {"status": line["error"]["status"]}
-                        return
-                    yield self.record_line(reader, connection.node, line)
-            yield {"status": response.status}
-        except TRANSPORT_ERRORS:
-            return
-        finally:
-            connection.https.close()
+        for line in connection.stream_lines(f"/v1/deliveries?{query}", body):
+            yield line["error"] if "error" in line else self.record_line(reader, connection.node, line)
 
     def open_log(self, reader: Reader) -> str | None:
         """Records the pruned ranges and returns the oldest cursor, or None if the node does not answer."""
         response = self.cursor_connection.send_request(f"/v1/checkpoint?last={MAX_RECORD_COUNT}")
         if response.status != 200:
             return None
-        for entry in response.body["checkpoint"]["last_seen"]:
-            seq = int(entry["seq"])
-            self.record_gap(reader, entry["sender_id"], seq >> INDEX_BIT_COUNT << INDEX_BIT_COUNT, seq, True)
+        seqs = [(entry["sender_id"], int(entry["seq"])) for entry in response.body["checkpoint"]["last_seen"]]
+        pruned = [(sender_id, seq >> INDEX_BIT_COUNT << INDEX_BIT_COUNT, seq) for sender_id, seq in seqs]
+        for gap in pruned:
+            self.record_gap(reader, *gap, True)
+        self.recent_lines.clear()
+        self.feature_writer.write_line("open_log", node=self.node.index, time=time.time(), pruned=pruned)
         return str(response.body["cursor"])
+
+    def record_position(self, entry: dict[str, Any]) -> None:
+        """The feature rules locate answers in the log by their cursors."""
+        fields = {"node": self.node.index, "time": time.time(), "cursor": entry["cursor"]}
+        if "id" in entry:
+            fields |= {"id": entry["id"], "delivered_at": parse_micros(entry["delivered_at"]) / 1e6}
+            self.read_delay = time.time() - parse_micros(entry["delivered_at"]) / 1e6
+        else:
+            fields["gap"] = convert_line(entry)
+        self.feature_writer.write_line("log_line", **fields)
+        self.recent_lines.append(RecentLine(entry["cursor"], entry.get("id"), entry.get("timestamp")))
 
     def follow_cursor(self) -> None:
         reader = {"node": self.node.index}
@@ -135,8 +170,13 @@ class Readers:
                 continue
             for entry in self.read_stream(self.cursor_connection, reader, f"follow=true&after={self.cursor}"):
                 self.cursor = entry.get("cursor", self.cursor)
+                if "delivered_at" in entry or "last_seq" in entry:
+                    self.record_position(entry)
                 if "id" in entry:
                     self.delivered_ids.append(entry["id"])
+                if entry.get("status") == 410 and self.read_delay > MAX_READ_DELAY_SECONDS:
+                    text = f"the cursor client of {self.node.name} was {self.read_delay:.1f} s behind when it got 410"
+                    self.feature_writer.write_line("overtaken_client", message=text)
                 if entry.get("status") in (409, 410):
                     self.cursor = None
                     self.writer.write_line("open_log", node=self.node.index, time=time.time())

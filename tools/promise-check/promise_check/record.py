@@ -14,6 +14,9 @@ RUN_FILE_NAME = "run.json"
 # The latency limit plus the totality limit.
 PUBLISH_LIMIT_SECONDS = 7
 DOWNLINK_BYTES_PER_SECOND = 125_000_000
+# The low bits of a seq, below its incarnation.
+INDEX_BIT_COUNT = 18
+LINE_ENCODER = json.JSONEncoder(separators=(",", ":"))
 
 TimedEvent = tuple[float, object]
 
@@ -37,9 +40,14 @@ class RecordWriter:
         self.lock = threading.Lock()
 
     def write_line(self, kind: str, **fields: object) -> None:
-        line = json.dumps({kind: fields}, separators=(",", ":"))
+        line = LINE_ENCODER.encode({kind: fields})
         with self.lock:
             self.file.write(line + "\n")
+
+    def close_file(self) -> None:
+        """The lock stays held, so that daemon threads cannot write to the closed file."""
+        self.lock.acquire()
+        self.file.close()
 
     def write_violation(self, promise: str, message: str) -> None:
         self.write_line("violation", promise=promise, message=message)

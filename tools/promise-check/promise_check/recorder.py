@@ -14,6 +14,10 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from .connection import Connection
+from .features import subscribers as commands
+from .features.batches import BatchPublisher
+from .features.history import FEATURES_DIRECTORY
+from .features.queries import Queries
 from .federation import MANIFEST_NAME, get_applied_version, list_members, load_keys, load_nodes
 from .publishers import Publishers, Workload
 from .readers import POLL_INTERVAL_SECONDS, Readers
@@ -21,6 +25,8 @@ from .record import RecordWriter, write_run
 
 PUBLISHERS_PER_NODE = 24
 CHECKPOINT_CLIENT_COUNT = 3
+# The share of a node's rate that it gets in batches.
+BATCH_SHARE = 0.2
 CONVERGENCE_TIMEOUT_SECONDS = 90
 # Longer than the totality limit plus the latency limit, so an undelivered message is overdue at the final read.
 QUIESCENCE_SECONDS = 8
@@ -47,25 +53,59 @@ def abort_process(failure: threading.ExceptHookArgs) -> None:
     os._exit(2)
 
 
+def start_feature_clients(
+    publishers: Publishers, readers: Readers, directory: Path, batch_rate: float, end_time: float
+) -> tuple[list[threading.Thread], list[threading.Thread]]:
+    """Returns the threads that publish, and the subscribers. The first node has the commands, the second the package."""
+    node, workload = publishers.node, publishers.workload
+
+    def create_generator(name: str) -> random.Random:
+        return random.Random(f"{workload.seed} {node.name} {name}")
+
+    queries = Queries(readers, publishers.entry_ids)
+    for function in (queries.run_queries, queries.run_surveys, queries.run_follower):
+        start_thread(partial(function, create_generator(function.__name__)))
+    publish_batches = BatchPublisher(publishers, readers.feature_writer, create_generator("batches")).run_publisher
+    subscribers = []
+    if node.index == 0 and workload.binary:
+        for name in commands.SUBSCRIBERS:
+            arguments = (name, readers, workload.binary, directory, create_generator(name))
+            subscribers.append(start_thread(partial(commands.run_subscriber, *arguments)))
+    if node.index == 1 and workload.has_package:
+        from .features import package
+
+        publish_batches = partial(package.run_publisher, publishers, readers, create_generator("batches"))
+        subscribers.append(start_thread(partial(package.run_subscriber, readers, create_generator("package"))))
+    return [start_thread(partial(publish_batches, batch_rate, end_time))], subscribers
+
+
 def run_clients(federation: Path, directory: Path, node_index: int, workload: Workload, converged: Event) -> None:
     threading.excepthook = abort_process
     nodes = load_nodes(federation)
     node = nodes[node_index]
     writer = RecordWriter(directory / f"{node.name}.jsonl")
     publishers = Publishers(federation, node, writer, workload, any(node.retention_mib for node in nodes))
-    readers = Readers(federation, node, writer, workload.upgrade_time, publishers.delivered_ids)
+    feature_writer = RecordWriter(directory / FEATURES_DIRECTORY / f"{node.name}.jsonl")
+    readers = Readers(federation, node, writer, feature_writer, workload.upgrade_time, publishers.delivered_ids)
     start_thread(readers.follow_cursor)
     start_thread(readers.run_prober)
     follow_checkpoint = partial(readers.follow_checkpoint, random.Random(f"{workload.seed} {node.name}"))
     subscribers = [start_thread(follow_checkpoint)] if node_index < CHECKPOINT_CLIENT_COUNT else []
     # Senders have the weights 1, 2 and 3 in turn. The members of the first roster share the rate.
     weights = [1 + index % 3 for index in range(len(nodes))]
-    rate = workload.rate * weights[node_index] / sum(weights[: len(load_keys(federation, 1))]) / PUBLISHERS_PER_NODE
+    rate = workload.rate * weights[node_index] / sum(weights[: len(load_keys(federation, 1))])
     end_time = time.time() + workload.duration
-    generators = [random.Random(f"{workload.seed} {node.name} {index}") for index in range(PUBLISHERS_PER_NODE)]
-    for thread in [
-        start_thread(partial(publishers.run_publisher, generator, rate, end_time)) for generator in generators
-    ]:
+    threads: list[threading.Thread] = []
+    if workload.has_features:
+        threads, feature_subscribers = start_feature_clients(
+            publishers, readers, directory / FEATURES_DIRECTORY, rate * BATCH_SHARE, end_time
+        )
+        subscribers += feature_subscribers
+        rate *= 1 - BATCH_SHARE
+    for index in range(PUBLISHERS_PER_NODE):
+        generator = random.Random(f"{workload.seed} {node.name} {index}")
+        threads.append(start_thread(partial(publishers.run_publisher, generator, rate / PUBLISHERS_PER_NODE, end_time)))
+    for thread in threads:
         thread.join()
     converged.wait()
     if not wait_until(readers.has_read_log, CONVERGENCE_TIMEOUT_SECONDS):
@@ -77,9 +117,8 @@ def run_clients(federation: Path, directory: Path, node_index: int, workload: Wo
         publishers.read_outbox()
         if (outcome := readers.read_final_log()) != "complete":
             writer.write_violation("durability", f"the final read of {node.name} ended as {outcome}")
-    # The lock stays held so that the daemon threads cannot write to the closed file.
-    writer.lock.acquire()
-    writer.file.close()
+    writer.close_file()
+    feature_writer.close_file()
     # A normal exit runs OPENSSL_cleanup, which frees the state of daemon threads that are still running or exiting.
     os._exit(0)
 
@@ -105,6 +144,7 @@ def record_history(
     """`inject_faults` runs during the workload and receives its end time."""
     connections = [Connection(federation, node) for node in list_members(federation)]
     shutil.copy(federation / MANIFEST_NAME, directory)
+    (directory / FEATURES_DIRECTORY).mkdir()
 
     def list_unready_nodes() -> list[str]:
         statuses = {connection.node.name: connection.send_request("/v1/status").body for connection in connections}

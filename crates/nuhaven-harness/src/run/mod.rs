@@ -155,7 +155,7 @@ fn summarize_host(
         nodes: host.honest_nodes().map(|node| std::mem::take(&mut node.observation.lock().history)).collect(),
         violations: host.violations.lock().clone(),
         end,
-        subscribers: Vec::new(),
+        ..History::default()
     };
     let clocks = Clocks {
         start_unix_micros: host.get_start_unix_time().map(|start| start.as_micros() as u64),

@@ -81,7 +81,7 @@ impl<'a> LogChecker<'a> {
         let ids = message.links.iter().chain(&message.prev);
         for (rank, (id, dependency)) in ids.zip(&context.dependencies[index]).enumerate() {
             let is_skipped = match dependency.map(|dependency| dependency as usize) {
-                Some(dependency) if self.is_delivered[dependency] => continue,
+                Some(dependency) if self.is_delivered[dependency] || self.is_in_pruned_prefix(dependency) => continue,
                 Some(dependency) => {
                     let dependency = &context.messages[dependency];
                     context.get_sender_limits(dependency.sender).may_reuse_origin_seq && context.schedule.is_pruning
@@ -122,6 +122,14 @@ impl<'a> LogChecker<'a> {
         } else if self.is_node_log() && !is_after_newer_update && !has_gap {
             self.add_violation(Promise::NoReordering, "in order, but with the mark late");
         }
+    }
+
+    /// Whether the node had pruned the message before its reader started, as after a restore.
+    fn is_in_pruned_prefix(&self, index: usize) -> bool {
+        let message = &self.context.messages[index];
+        self.log.gaps[..self.log.pruned_gap_count]
+            .iter()
+            .any(|gap| gap.sender == message.sender && gap.contains(message))
     }
 
     /// The mark `late` refers to one node's log, and a subscriber reads from several.

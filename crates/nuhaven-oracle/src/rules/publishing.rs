@@ -215,7 +215,7 @@ impl RequestChecker<'_> {
                 self.violations.add(Promise::NoReordering, text);
             }
             let requested_at = requests.map(|(rank, request)| (request.start, *rank)).min();
-            if requested_at > latest_request.map(|(at, _)| at) {
+            if requested_at > latest_request.map(|(at, _)| at) && !context.history.urgent_updates.contains(&update) {
                 latest_request = requested_at.map(|at| (at, message));
             }
         }
