@@ -1,4 +1,4 @@
-//! The data directories of two nodes, as the programs of releases 0.1.0 to 0.6.0 wrote them.
+//! The data directories of two nodes, as the programs of releases 0.1.0 to 0.8.0 wrote them.
 //!
 //! `receipts.json` has the responses, by the text that is both payload and idempotency key.
 //!
@@ -17,6 +17,8 @@
 //! "signed twice" again after a roster change, and node 0 "signed again" before "saved". `earlier-ids.json` has their first
 //! ids. A start with `max_size_mib = 1` pruned the first segment, and only node 1 closed another segment afterwards.
 //! `release-0.5.0` and `release-0.6.0` were made in the same way, and neither node has a closed segment.
+//!
+//! `create_release_fixture.py` wrote `release-0.7.0` and `release-0.8.0`.
 
 use std::{
     collections::BTreeMap,
@@ -185,6 +187,30 @@ fn data_directory_of_release_0_6_0_opens_whole() {
     check_data_directory_with_earlier_ids(&get_fixture("0.6.0"));
 }
 
+#[test]
+fn data_directory_of_release_0_7_0_opens_whole() {
+    check_data_directory(&get_fixture("0.7.0"), check_carried_update);
+}
+
+#[test]
+fn data_directory_of_release_0_8_0_opens_whole() {
+    check_data_directory(&get_fixture("0.8.0"), |network, receipts| {
+        check_carried_update(network, receipts);
+        // Both logs have pruned this update.
+        for node in &network.nodes {
+            node.wait_for_status("/v1/state", 200);
+            assert_eq!(node.get("/v1/state").read_ids(), [receipts["current"].id.clone()]);
+        }
+    });
+}
+
+fn check_carried_update(network: &Network, receipts: &BTreeMap<String, Receipt>) {
+    for node in &network.nodes {
+        let record: Delivery = node.get(&format!("/v1/messages/{}", receipts["carried"].id)).expect_json(200);
+        assert_eq!(record.decode_payload().unwrap(), b"carried");
+    }
+}
+
 fn check_data_directory_with_earlier_ids(fixture: &Path) {
     let earlier_ids: BTreeMap<String, String> = read_json(&fixture.join("earlier-ids.json"));
     check_data_directory(fixture, |network, receipts| {
@@ -215,10 +241,11 @@ fn check_data_directory(fixture: &Path, check_release: impl Fn(&Network, &BTreeM
         }
     }
 
+    let other_text = if receipts.contains_key("signed twice") { "signed twice" } else { "pruned at node 1" };
     // The second iteration starts from the current format.
     for _ in 0..2 {
         network.start_stopped_nodes();
-        for (index, text) in [(0, "pruned"), (1, "signed twice"), (0, "saved"), (0, "pending"), (0, "queued")] {
+        for (index, text) in [(0, "pruned"), (1, other_text), (0, "saved"), (0, "pending"), (0, "queued")] {
             let node = &network.nodes[index];
             let link =
                 if text == "queued" { format!("&link={}", receipts["pending"].outbox_id) } else { String::new() };
