@@ -497,6 +497,9 @@ pub struct SignedHeader {
 pub struct Roster {
     pub federation: String,
     pub version: u16,
+    /// The lowest wire version that every member must support, or 0 if the roster states none.
+    #[serde(default)]
+    pub min_wire_version: u8,
     pub thresholds: Thresholds,
     pub budget: Budget,
     pub members: Vec<Member>,

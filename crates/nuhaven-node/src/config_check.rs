@@ -44,7 +44,7 @@ pub fn check_config(config: &Config) -> Result<CheckReport> {
     let SizeLimit { max_size_mib, warning } = SizeLimit::measure(config)?;
     warnings.extend(warning);
     let rosters = RosterHistory::new(read_roster(&config.roster_file)?, &[])?;
-    RosterBackup::new(&config.data_directory).select_latest(rosters.current().clone())?;
+    RosterBackup::new(&config.data_directory).select_latest(rosters.current().clone())?.check_wire_version()?;
     let roster = rosters.current().roster();
     let member = roster.members.iter().find(|member| member.keys == keys && !member.is_revoked);
     Ok(CheckReport {

@@ -9,10 +9,13 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use nuhaven_client::types;
 use nuhaven_proto::roster::{MAX_ROSTER_SIZE, Roster, RosterError, SignedRoster};
+use nuhaven_proto::types::MemberId;
+use nuhaven_proto::version::MAX_WIRE_VERSION;
 
 use super::body::BodyLimit;
 use super::request::{NoQuery, Query};
 use super::{Api, ApiError, ApiResult, Caller, check_storage, run_blocking, wait_until_durable};
+use crate::driver::EventLoop;
 
 const ROSTER_LIMIT: BodyLimit = BodyLimit { name: "roster", max_size: MAX_ROSTER_SIZE };
 /// The time for which members may answer a probe.
@@ -52,7 +55,7 @@ pub async fn get_roster_file(State(api): State<Arc<Api>>, mut query: Query) -> A
         (status = 200, body = types::Roster, description = "The roster is applied and on disk"),
         (status = 409, description = "Stale, conflicting, or not the next version"),
         (status = 413, description = "The file exceeds 8 MiB"),
-        (status = 422, description = "Under-signed, unsafe, too large a step, or from another federation"),
+        (status = 422, description = "Under-signed, unsafe, too large a step, for a later release, or from another federation"),
         (status = 503, description = "Storage has failed"),
     ),
 )]
@@ -68,6 +71,7 @@ pub async fn apply_roster(
     let bytes = ROSTER_LIMIT.read_body(&headers, body).await?;
     let signed = run_blocking(|| SignedRoster::decode(bytes)).await?;
     let roster = signed.roster().clone();
+    signed.check_wire_version().map_err(RosterError::from)?;
     check_storage(&api.handle)?;
     check_step(&api, signed.clone()).await?;
     let application = api.handle.call(|event_loop| {
@@ -85,21 +89,44 @@ async fn check_step(api: &Api, signed: SignedRoster) -> ApiResult<()> {
     let run_check = async || {
         let signed = signed.clone();
         let state = api.handle.call(move |event_loop| {
+            let ready_members = event_loop.engine().poll_ready_members();
+            let is_upgraded = check_upgraded_members(event_loop, signed.roster(), &ready_members);
             let engine = event_loop.engine();
-            (engine.rosters().clone(), engine.poll_ready_members(), engine.check_can_spread(&signed), signed)
+            (engine.rosters().clone(), ready_members, engine.check_can_spread(&signed).and(is_upgraded), signed)
         });
-        let (rosters, ready_members, can_spread, signed) = state.await?;
-        run_blocking(move || ApiResult::Ok(rosters.check_step(&signed, &ready_members).and(can_spread))).await
+        let (rosters, ready_members, peer_result, signed) = state.await?;
+        run_blocking(move || ApiResult::Ok(rosters.check_step(&signed, &ready_members).and(peer_result))).await
     };
     let mut result = run_check().await?;
-    if matches!(result, Err(RosterError::UnreadyMembers { .. } | RosterError::UnknownToPeers { .. })) {
+    if matches!(
+        result,
+        Err(RosterError::UnreadyMembers { .. }
+            | RosterError::UnknownToPeers { .. }
+            | RosterError::OutdatedMembers { .. })
+    ) {
         tokio::time::sleep(PROBE_TIMEOUT).await;
         result = run_check().await?;
     }
     Ok(result?)
 }
 
-fn describe_roster(Roster { federation, version, thresholds, budget, members, .. }: &Roster) -> types::Roster {
+fn check_upgraded_members(
+    event_loop: &mut EventLoop,
+    roster: &Roster,
+    ready_members: &[MemberId],
+) -> Result<(), RosterError> {
+    let own_id = event_loop.engine().member_id();
+    let get_version = |&member: &MemberId| match member == own_id {
+        true => Some(MAX_WIRE_VERSION),
+        false => Some(event_loop.endpoint().get_peer_info(member)?.version.max_wire_version),
+    };
+    let max_wire_versions = Vec::from_iter(ready_members.iter().filter_map(get_version));
+    roster.check_upgraded_members(event_loop.engine().rosters().current().roster(), &max_wire_versions)
+}
+
+fn describe_roster(
+    Roster { federation, version, min_wire_version, thresholds, budget, members, .. }: &Roster,
+) -> types::Roster {
     let members = members.iter().enumerate().map(|(index, member)| types::Member {
         member_id: index as u16,
         name: member.name.clone(),
@@ -117,6 +144,7 @@ fn describe_roster(Roster { federation, version, thresholds, budget, members, ..
     types::Roster {
         federation: const_hex::encode(federation.0),
         version: *version,
+        min_wire_version: *min_wire_version,
         thresholds: types::Thresholds {
             sample_size: thresholds.sample_size,
             echo_threshold: thresholds.echo_threshold,

@@ -10,7 +10,7 @@ pub use crate::config::Settings;
 use crate::message::Header;
 pub use crate::publisher::api::*;
 pub use crate::receipts::{SurveyError, SurveyId, SurveyResult};
-use crate::roster::{Roster, RosterFork};
+use crate::roster::{Roster, RosterFork, UpgradeRequired};
 pub use crate::sync::Mode;
 use crate::types::{Class, MemberId, MessageId, Now, SendQueues, Transmit};
 
@@ -54,6 +54,8 @@ pub enum StartError {
     NotAMember(u16),
     #[error("roster_file is on another branch than the log ({0}); to use that branch, empty the data directory")]
     OtherBranch(crate::roster::RosterError),
+    #[error(transparent)]
+    UpgradeRequired(#[from] UpgradeRequired),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +100,8 @@ pub enum Problem {
     )]
     RosterFork(RosterFork),
     #[error(transparent)]
+    UpgradeRequired(UpgradeRequired),
+    #[error(transparent)]
     CannotSign(PublishError),
     #[error("undelivered messages of this member's key fill its echo window; the authorities must rotate the key")]
     WindowExhausted,
@@ -114,6 +118,7 @@ impl Problem {
         match self {
             Self::NoQuorum { .. } => "no_quorum",
             Self::RosterFork(_) => "roster_fork",
+            Self::UpgradeRequired(_) => "upgrade_required",
             Self::CannotSign(PublishError::Equivocated) => "equivocated",
             Self::CannotSign(PublishError::Fenced) => "fenced",
             Self::CannotSign(_) => "revoked",

@@ -22,6 +22,7 @@ impl Engine {
     pub fn apply_roster(&mut self, now: Now, roster: SignedRoster) -> Result<u64, RosterError> {
         self.set_time(now);
         let mut rosters = self.rosters.clone();
+        roster.check_wire_version()?;
         if rosters.insert(roster.clone())? {
             self.rosters.check_deliveries(std::slice::from_ref(&roster), self.broadcast.frontier())?;
             self.rosters = rosters;

@@ -190,6 +190,7 @@ pub struct Engine {
 impl Engine {
     pub fn new(now: Now, setup: Setup) -> Result<Self, StartError> {
         let Setup { settings, key, rosters, mut recovered, mut storage, verifier, seed } = setup;
+        rosters.current().check_wire_version()?;
         let roster = rosters.current().roster().clone();
         let member_index = roster.members.iter().position({
             let public_keys = key.public_keys();

@@ -45,6 +45,8 @@ impl Engine {
         let peers = usable.filter_map(|member| Some((estimate_round_trip_time(member)?, member))).collect();
         if !self.durability.is_congested() {
             let max_window_bytes = self.broadcast.backlog_size().get_max_pulled_bytes() as usize;
+            // Such a node would drop each message of the new roster, and pull it again.
+            let needs_upgrade = self.roster_sync.get_required_upgrade(&self.rosters).is_some();
             let plan_pull = |slot: Slot, certainty| {
                 let Some(target) = find_target(&self.broadcast, &self.damaged, slot) else { return PullPlan::Cancel };
                 if !self.broadcast.try_start_pull(slot) {
@@ -62,7 +64,9 @@ impl Engine {
                     certainty == Certainty::Committed || slot.index() < self.broadcast.get_ends(slot).committed;
                 let is_within_budget =
                     || self.relay.may_pull(now, Share::new(&self.limits, self.broadcast.roster(), slot, 0));
-                if is_committed || (!self.relay.is_arriving(slot) && is_within_budget()) {
+                if needs_upgrade {
+                    PullPlan::Postpone
+                } else if is_committed || (!self.relay.is_arriving(slot) && is_within_budget()) {
                     PullPlan::Request(target, Extent::Message, None)
                 } else {
                     PullPlan::Postpone

@@ -35,7 +35,9 @@ impl Engine {
     }
 
     pub fn mode(&self) -> Mode {
-        if self.recovery.is_some() {
+        if self.roster_sync.get_required_upgrade(&self.rosters).is_some() {
+            Mode::Disconnected
+        } else if self.recovery.is_some() {
             Mode::Recovering
         } else if self.liveness.is_disconnected() || self.confirmation.is_overdue(self.now.monotonic) {
             Mode::Disconnected
@@ -140,6 +142,7 @@ impl Engine {
         let has_window_room =
             self.broadcast.has_window_room(*Slot::range_of(self.member_id).end(), self.publisher.signing_key());
         let problems = [
+            self.roster_sync.get_required_upgrade(&self.rosters).map(Problem::UpgradeRequired),
             self.get_send_error().map(Problem::CannotSign),
             self.find_roster_fork().map(Problem::RosterFork),
             (voting_count < required_count).then_some(Problem::NoQuorum { voting_count, sample_size, required_count }),

@@ -6,6 +6,15 @@ pub enum RosterError {
     Malformed(&'static str),
     #[error("roster format version {actual} is outside the supported versions 1 to {supported}; upgrade nuhaven")]
     FormatVersion { actual: u8, supported: u8 },
+    #[error(transparent)]
+    UpgradeRequired(#[from] super::UpgradeRequired),
+    #[error("min_wire_version {actual} is below the {previous} of the previous version; it can only rise")]
+    LoweredWireVersion { actual: u8, previous: u8 },
+    #[error(
+        "too few members have upgraded: {upgraded_count} ready members of this node's sample support wire version \
+         {wire_version}, and a quorum is {required_count}; see `nuhaven peers --all`, and apply again later"
+    )]
+    OutdatedMembers { wire_version: u8, upgraded_count: usize, required_count: usize },
     #[error("{name} {value} is outside the range {min} to {max}")]
     Range { name: &'static str, value: u64, min: u64, max: u64 },
     #[error("the name contains a control character, an invisible character, or leading or trailing white space")]

@@ -17,6 +17,7 @@ mod sync;
 mod tests;
 mod transfer;
 mod validate;
+mod wire_version;
 
 use std::sync::Arc;
 
@@ -36,6 +37,7 @@ pub use reservations::Reservations;
 pub use signed::{MAX_MANIFEST_SIZE, MAX_ROSTER_SIZE, Manifest, SignedRoster};
 pub use sync::{RosterFork, RosterPacket, RosterSync};
 pub use validate::{MAX_ADDRESS_COUNT, MAX_BURST_MESSAGES, MAX_MEMBER_COUNT, MAX_NAME_SIZE};
+pub use wire_version::UpgradeRequired;
 
 /// Identifies the whole content of one roster version, without its signatures.
 pub type RosterHash = [u8; 32];

@@ -253,6 +253,9 @@ impl Manifest {
             Err(RosterError::Conflict { version: previous.header.version })
         } else if *self.get_previous_authority() != previous.header.authority {
             Err(RosterError::Unauthorized { version: header.version })
+        } else if header.optional.min_wire_version < previous.header.optional.min_wire_version {
+            let [actual, previous] = [header, &previous.header].map(|header| header.optional.min_wire_version);
+            Err(RosterError::LoweredWireVersion { actual, previous })
         } else {
             Ok(())
         }

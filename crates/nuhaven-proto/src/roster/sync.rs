@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use super::server::{MAX_RANGE_VERSION_COUNT, Server};
 use super::transfer::Transfer;
-use super::{Manifest, RosterDelta, RosterDigest, RosterError, RosterHash, RosterHistory, SignedRoster};
+use super::{
+    Manifest, RosterDelta, RosterDigest, RosterError, RosterHash, RosterHistory, SignedRoster, UpgradeRequired,
+};
 use crate::frontier::Frontier;
 use crate::timeouts::FORK_TIMEOUT;
 use crate::types::MemberId;
@@ -90,6 +92,8 @@ pub struct RosterSync {
     current_fork: Option<SeenFork>,
     /// The last one of an older version or a retired authority. A single hostile member may show it at any time.
     outdated_fork: Option<SeenFork>,
+    /// The last validly signed version that this release does not support.
+    required_upgrade: Option<UpgradeRequired>,
     next_poll: Duration,
     server: Server,
     packets: Vec<(MemberId, RosterPacket)>,
@@ -189,6 +193,11 @@ impl RosterSync {
         current.or(self.find_refused_predecessor(history)).or_else(|| outdated.filter(|_| has_honest_witness()))
     }
 
+    /// Returns the version at which this node is stopped, unless it has got that version of another branch since.
+    pub fn get_required_upgrade(&self, history: &RosterHistory) -> Option<UpgradeRequired> {
+        self.required_upgrade.filter(|upgrade| upgrade.roster_version > history.current_version())
+    }
+
     /// Returns a held version that its successor contradicts, if its replacement was refused.
     fn find_refused_predecessor(&self, history: &RosterHistory) -> Option<RosterFork> {
         let version = history.find_missing_version()?;
@@ -274,6 +283,10 @@ impl RosterSync {
                 }
                 return;
             }
+            if let Err(upgrade) = manifest.check_wire_version() {
+                self.required_upgrade = Some(upgrade);
+                return self.reject_roster(hash);
+            }
             if history.is_next_of_other_branch(&manifest) {
                 let (held_hash, other_hash) = (history.current().hash(), manifest.header.previous_hash);
                 history.record_fork_hash(other_hash);
@@ -314,11 +327,15 @@ impl RosterSync {
             }
             Err(error) => {
                 tracing::warn!(version, %error, "refused a roster with valid authority signatures");
-                self.rejected.push_front(hash);
-                self.rejected.truncate(MAX_REJECTED_COUNT);
+                self.reject_roster(hash);
                 None
             }
         }
+    }
+
+    fn reject_roster(&mut self, hash: RosterHash) {
+        self.rejected.push_front(hash);
+        self.rejected.truncate(MAX_REJECTED_COUNT);
     }
 
     /// Adds the versions that continue `history`, up to the first that does not. Only a manifest can start another branch.
@@ -398,6 +415,7 @@ fn add_roster(
     frontier: &Frontier,
 ) -> Result<Vec<SignedRoster>, RosterError> {
     let (version, hash) = (roster.roster().version, roster.hash());
+    roster.check_wire_version()?;
     history.insert_authorized(roster, frontier)?;
     Ok(match history.is_in_branch(hash) {
         true => history.try_switch_branch(frontier),

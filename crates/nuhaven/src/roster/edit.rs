@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use nuhaven_proto::keys::{AuthorityPublicKey, KeyError, PublicKeys};
 use nuhaven_proto::roster::{Authority, Budget, Member, Quota, RosterDraft, SignedRoster};
 use nuhaven_proto::types::FederationId;
+use nuhaven_proto::version::{MAX_WIRE_VERSION, MIN_WIRE_VERSION};
 use unicode_normalization::UnicodeNormalization;
 
 use super::addresses::check_new_addresses;
@@ -73,6 +74,15 @@ pub enum Command {
         /// Byte rate of all members together. Use at most 44% of the members' link speed.
         #[arg(long, value_name = "N")]
         bytes_per_second: Option<u64>,
+    },
+    /// Switch on the features of a wire version. Members with an older release are cut off until they upgrade.
+    Require {
+        /// The roster file.
+        file: PathBuf,
+        /// The lowest wire version that every member must support. A later roster cannot lower it.
+        #[arg(long, value_name = "N")]
+        #[arg(value_parser = clap::value_parser!(u8).range(i64::from(MIN_WIRE_VERSION)..=i64::from(MAX_WIRE_VERSION)))]
+        wire_version: u8,
     },
     /// Replace the authority keys. Both the previous and the new authority must sign the result.
     Authority {
@@ -215,6 +225,10 @@ pub fn run(command: Command, json: bool) -> Result<()> {
                 messages_per_second: messages_per_second.unwrap_or(draft.budget.messages_per_second),
                 bytes_per_second: bytes_per_second.unwrap_or(draft.budget.bytes_per_second),
             };
+            Ok(())
+        }),
+        Command::Require { file, wire_version } => edit_roster(&file, json, |draft| {
+            draft.min_wire_version = wire_version;
             Ok(())
         }),
         Command::Authority { file, authority } => edit_roster(&file, json, |draft| {

@@ -69,12 +69,13 @@ pub fn create_summary(signed: &SignedRoster) -> Value {
         "signers": signed.signers().map(|key| key.to_string()).collect::<Vec<_>>(),
         "thresholds": roster.thresholds,
         "budget": roster.budget,
+        "min_wire_version": roster.min_wire_version,
         "active_member_count": roster.active_ids().count(),
     })
 }
 
-pub fn describe_settings(roster: &Roster) -> [(&'static str, String); 3] {
-    let Roster { authority, budget, .. } = roster;
+pub fn describe_settings(roster: &Roster) -> [(&'static str, String); 4] {
+    let Roster { authority, budget, min_wire_version, .. } = roster;
     let Thresholds { sample_size, echo_threshold, feedback_threshold, ready_threshold, commit_threshold } =
         roster.thresholds;
     let thresholds = format!(
@@ -85,6 +86,7 @@ pub fn describe_settings(roster: &Roster) -> [(&'static str, String); 3] {
         ("authority", format!("{} of [{}]", authority.threshold, format_keys(authority).join(", "))),
         ("budget", format!("{} messages/s, {} bytes/s", budget.messages_per_second, budget.bytes_per_second)),
         ("thresholds", thresholds),
+        ("min_wire_version", if *min_wire_version == 0 { "none".to_owned() } else { min_wire_version.to_string() }),
     ]
 }
 

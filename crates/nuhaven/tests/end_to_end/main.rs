@@ -23,6 +23,7 @@ mod outbox;
 mod outputs;
 mod peers;
 mod receipts;
+mod rolling_upgrade;
 mod roster_fork;
 mod search;
 mod stale_roster;

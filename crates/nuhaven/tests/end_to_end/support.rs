@@ -140,7 +140,7 @@ impl Drop for Process {
     }
 }
 
-fn get_binary() -> PathBuf {
+pub fn get_binary() -> PathBuf {
     env::var_os("NUHAVEN_BINARY").unwrap_or(env!("CARGO_BIN_EXE_nuhaven").into()).into()
 }
 

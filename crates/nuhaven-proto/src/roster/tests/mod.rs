@@ -4,6 +4,7 @@ mod log;
 mod reservations;
 mod steps;
 mod sync;
+mod wire_version;
 
 use bytes::Bytes;
 
