@@ -353,6 +353,8 @@ pub enum NodeMode {
     Voting,
     /// It is behind, and decides from the delivery reports of other members.
     Following,
+    /// Its role is `observer`: it never votes, and decides from the delivery reports of voters.
+    Observing,
     Disconnected,
 }
 
@@ -362,6 +364,7 @@ impl NodeMode {
             Self::Recovering => "recovering",
             Self::Voting => "voting",
             Self::Following => "following",
+            Self::Observing => "observing",
             Self::Disconnected => "disconnected",
         }
     }
@@ -445,9 +448,11 @@ pub struct PeerList {
 pub struct Peer {
     pub name: String,
     pub member_id: u16,
+    #[serde(default)]
+    pub role: MemberRole,
     /// This node counts the peer's votes.
     pub in_sample: bool,
-    /// The peer receives this node's votes.
+    /// The peer receives this node's votes or, as an observer, its delivery reports.
     pub subscriber: bool,
     /// The peer relays payloads to this node.
     pub parent: bool,
@@ -523,10 +528,21 @@ pub struct Budget {
     pub bytes_per_second: u64,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberRole {
+    #[default]
+    Voter,
+    /// It publishes and receives, but is in no sample or quorum and relays nothing.
+    Observer,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Member {
     pub member_id: u16,
     pub name: String,
+    #[serde(default)]
+    pub role: MemberRole,
     /// Ed25519 public key in hex.
     pub signing_key: String,
     pub addresses: Vec<String>,

@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use nuhaven_client::types::Delivery;
 use nuhaven_oracle::{Id, Log, Marks, Message, Roster};
 use nuhaven_proto::message::Header;
+use nuhaven_proto::roster::Role;
 use nuhaven_proto::storage::{DeliveryNotes, Gap};
 use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
 
@@ -103,7 +104,10 @@ pub fn convert_delivery(delivery: &Delivery) -> Result<(Message, Marks)> {
 }
 
 pub fn convert_roster(roster: &nuhaven_proto::roster::Roster) -> Roster {
-    Roster(roster.members.iter().map(|member| (!member.is_revoked).then_some(member.keys.signing)).collect())
+    Roster {
+        keys: roster.members.iter().map(|member| (!member.is_revoked).then_some(member.keys.signing)).collect(),
+        observers: (0..roster.members.len()).filter(|&node| roster.members[node].role == Role::Observer).collect(),
+    }
 }
 
 pub fn record_gap(log: &mut Log, at: Duration, gap: &Gap) {

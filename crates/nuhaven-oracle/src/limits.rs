@@ -88,7 +88,9 @@ impl Limits {
 
         let mut stranding_periods = Vec::new();
         for mut period in list_periods(schedule, reachability, &rosters) {
-            let (rosters, loss_count) = (&rosters[period.versions.clone()], period.disk_losses.len());
+            let rosters = &rosters[period.versions.clone()];
+            let is_observer = |node: &usize| rosters.iter().all(|roster| roster.observers.contains(node));
+            let loss_count = period.disk_losses.iter().filter(|node| !is_observer(node)).count();
             let have_common_witness = iter_pairs(rosters).all(|(old, new)| {
                 old.get_quorum() + new.get_quorum()
                     > new.count_members() + old.count_byzantine() + old.count_removed_keys(new) + loss_count
@@ -100,7 +102,7 @@ impl Limits {
             // A decision proves `q - b` honest holders, and `b + 1` of them make every node ready.
             let last_roster = rosters[rosters.len() - 1];
             let is_absent = |node: &usize| schedule.is_honest(*node) && !reachability.has_returned(*node);
-            let absent = (0..senders.len()).filter(|node| last_roster.get_key(*node).is_some()).filter(is_absent);
+            let absent = (0..senders.len()).filter(|node| last_roster.get_voter_key(*node).is_some()).filter(is_absent);
             let absent_count = if *period.delivery_times.end() == NEVER { absent.count() } else { 0 };
             let have_enough_holders = iter_pairs(rosters).all(|(old, new)| {
                 let lost_count = old.count_removed_keys(new) + loss_count + absent_count;

@@ -142,7 +142,8 @@ impl State {
             }
         }
 
-        // A node votes only while it has a quorum itself.
+        // A node votes only while it has a quorum itself. An observer needs a quorum too, but is part of none.
+        let is_counted = |node: usize| !rosters[self.versions[node]].observers.contains(&node);
         let quorums = Vec::from_iter(rosters.iter().map(|roster| roster.get_quorum()));
         self.is_reachable = vec![false; schedule.node_count()];
         voters.iter().for_each(|&node| self.is_reachable[node] = is_listed(node, self.versions[node]));
@@ -150,11 +151,13 @@ impl State {
         loop {
             let mut group_sizes = HashMap::<_, usize>::new();
             let members = voters.iter().copied().filter(|node| self.is_reachable[*node]);
-            members.clone().for_each(|node| *group_sizes.entry(get_group(node)).or_default() += 1);
+            members
+                .clone()
+                .for_each(|node| *group_sizes.entry(get_group(node)).or_default() += usize::from(is_counted(node)));
             let lacks_quorum = |&node: &usize| {
                 let cut_peers = self.cut_links.range((node, 0)..(node + 1, 0)).map(|(_, peer)| *peer);
-                let cut_voters =
-                    cut_peers.filter(|&peer| self.is_reachable[peer] && get_group(peer) == get_group(node));
+                let cut_voters = cut_peers
+                    .filter(|&peer| self.is_reachable[peer] && is_counted(peer) && get_group(peer) == get_group(node));
                 group_sizes[&get_group(node)] - cut_voters.count() < quorums[self.versions[node]]
             };
             let isolated = Vec::from_iter(members.filter(lacks_quorum));

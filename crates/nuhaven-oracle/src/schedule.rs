@@ -1,5 +1,6 @@
 //! What a run does to the network. Nothing here depends on a node's output.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -62,15 +63,37 @@ pub enum Event {
     Upgrade,
 }
 
-/// The Ed25519 key of each member id. It is `None` for a revoked member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(from = "Vec<Option<Id>>")]
-pub struct Roster(pub Vec<Option<[u8; 32]>>);
+#[serde(from = "StoredRoster")]
+pub struct Roster {
+    /// The Ed25519 key of each member id. It is `None` for a revoked member.
+    pub keys: Vec<Option<[u8; 32]>>,
+    /// These members publish and receive, but count in no quorum and serve no history.
+    pub observers: BTreeSet<usize>,
+}
 
 /// A key has the same hex form as an id.
-impl From<Vec<Option<Id>>> for Roster {
-    fn from(keys: Vec<Option<Id>>) -> Self {
-        Self(keys.into_iter().map(|key| Some(key?.0)).collect())
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StoredRoster {
+    Voters(Vec<Option<Id>>),
+    WithObservers { keys: Vec<Option<Id>>, observers: BTreeSet<usize> },
+}
+
+impl From<StoredRoster> for Roster {
+    fn from(stored: StoredRoster) -> Self {
+        let (keys, observers) = match stored {
+            StoredRoster::Voters(keys) => (keys, BTreeSet::new()),
+            StoredRoster::WithObservers { keys, observers } => (keys, observers),
+        };
+        Self { observers, ..keys.into_iter().map(|key| Some(key?.0)).collect() }
+    }
+}
+
+/// Creates a roster without observers from its keys.
+impl FromIterator<Option<[u8; 32]>> for Roster {
+    fn from_iter<Keys: IntoIterator<Item = Option<[u8; 32]>>>(keys: Keys) -> Self {
+        Self { keys: keys.into_iter().collect(), observers: BTreeSet::new() }
     }
 }
 
@@ -122,12 +145,16 @@ impl Event {
 /// The counts have the symbols of docs/bounds.md.
 impl Roster {
     pub fn get_key(&self, node: usize) -> Option<[u8; 32]> {
-        *self.0.get(node)?
+        *self.keys.get(node)?
     }
 
-    /// `n`
+    pub fn get_voter_key(&self, node: usize) -> Option<[u8; 32]> {
+        self.get_key(node).filter(|_| !self.observers.contains(&node))
+    }
+
+    /// `n`, which counts no observer
     pub fn count_members(&self) -> usize {
-        self.0.iter().flatten().count()
+        (0..self.keys.len()).filter_map(|node| self.get_voter_key(node)).count()
     }
 
     /// `q`
@@ -155,8 +182,10 @@ impl Roster {
         (self.count_honest() + self.count_forgetful()) / 2
     }
 
-    /// Returns the number of keys that `later` has revoked or replaced.
+    /// Returns the number of voters' keys that `later` has revoked, replaced or made an observer's.
     pub(crate) fn count_removed_keys(&self, later: &Self) -> usize {
-        self.0.iter().enumerate().filter(|(node, key)| key.is_some() && **key != later.get_key(*node)).count()
+        let is_removed =
+            |&node: &usize| self.get_voter_key(node).is_some_and(|key| Some(key) != later.get_voter_key(node));
+        (0..self.keys.len()).filter(is_removed).count()
     }
 }

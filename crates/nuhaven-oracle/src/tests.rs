@@ -49,7 +49,7 @@ fn create_key(node: usize) -> SigningKey {
 }
 
 fn create_roster(nodes: impl IntoIterator<Item = usize>) -> Roster {
-    Roster(nodes.into_iter().map(|node| Some(VerificationKeyBytes::from(&create_key(node)).into())).collect())
+    nodes.into_iter().map(|node| Some(VerificationKeyBytes::from(&create_key(node)).into())).collect()
 }
 
 fn sign_message(id: u8, sender: usize, origin_seq: Seq, update: Option<u32>) -> Message {
@@ -107,7 +107,7 @@ impl Fixture {
 
     fn revoke_members(&mut self, at_ms: u64, nodes: &[usize]) {
         let mut roster = create_roster(0..NODE_COUNT);
-        nodes.iter().for_each(|node| roster.0[*node] = None);
+        nodes.iter().for_each(|node| roster.keys[*node] = None);
         self.add_events(at_ms, [Event::SignRoster(roster), Event::ApplyRoster(READER)]);
     }
 

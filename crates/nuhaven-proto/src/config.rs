@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::roster::{Quota, Reservations, Roster};
+use crate::roster::{Member, Quota, Reservations, Role, RoleWeights, Roster};
 use crate::tag::TagSize;
 
 /// The disk space beside the size limit of delivered history, for the undelivered messages of a catch-up.
@@ -24,6 +24,9 @@ const MAX_MISCOUNT_PROBABILITY: f64 = 1e-12;
 const COALITION_WINDOW: Window = Window { message_count: 600 * 1024, byte_count: 10 << 30 };
 /// What the hubs among that fifth can store in addition, in messages.
 const COALITION_BURST_COUNT: u64 = 165_000;
+/// Any number of observers may be hostile, so they divide this. In the largest roster, each has room for four maximal messages.
+const OBSERVERS_WINDOW: Window =
+    Window { message_count: COALITION_WINDOW.message_count / 8, byte_count: COALITION_WINDOW.byte_count / 8 };
 const MIN_WINDOW: Window = Window { message_count: 1024, byte_count: 16 << 20 };
 const MAX_WINDOW: Window = Window { message_count: 65_536, byte_count: 256 << 20 };
 /// The first message of a chain takes this fraction of a window's message count, which bounds a key's open chains.
@@ -76,8 +79,8 @@ pub struct Window {
 }
 
 impl Window {
-    /// Returns the echo window of a member with `quota` in a roster of `member_count` members, before the limit of
-    /// [`Self::compute_max_message_count`].
+    /// Returns the echo window of a member with `quota` in a roster of `member_count` members, before the limits of
+    /// [`EchoWindows`].
     pub fn for_member(member_count: usize, quota: &Quota) -> Self {
         let coalition_size = get_coalition_size(member_count);
         let message_count = (COALITION_WINDOW.message_count / coalition_size).max(4 * u64::from(quota.burst_messages));
@@ -86,14 +89,6 @@ impl Window {
             byte_count: (COALITION_WINDOW.byte_count / coalition_size)
                 .clamp(MIN_WINDOW.byte_count, MAX_WINDOW.byte_count),
         }
-    }
-
-    /// Returns the highest `message_count` of a window in `roster`. Hubs share `COALITION_BURST_COUNT` equally.
-    pub fn compute_max_message_count(roster: &Roster) -> u64 {
-        let get_message_count = |quota: &Quota| Self::for_member(roster.members.len(), quota).message_count;
-        let default_count = get_message_count(&Quota::DEFAULT);
-        let hub_count = roster.members.iter().filter(|member| get_message_count(&member.quota) > default_count).count();
-        default_count + COALITION_BURST_COUNT / (hub_count as u64).clamp(1, get_coalition_size(roster.members.len()))
     }
 
     /// Returns the part of this window that no other key can take: the half that a sender uses, the charge for that chain
@@ -121,6 +116,38 @@ impl Window {
     }
 }
 
+/// The echo windows of one roster's members.
+pub struct EchoWindows {
+    role_weights: RoleWeights,
+    /// Hubs share `COALITION_BURST_COUNT` equally.
+    max_message_count: u64,
+}
+
+impl EchoWindows {
+    pub fn new(roster: &Roster) -> Self {
+        let role_weights = RoleWeights::new(roster);
+        let get_message_count = |quota: &Quota| Window::for_member(role_weights.other_count, quota).message_count;
+        let default_count = get_message_count(&Quota::DEFAULT);
+        let is_hub = |member: &Member| member.role == Role::Voter && get_message_count(&member.quota) > default_count;
+        let hub_count = roster.members.iter().filter(|member| is_hub(member)).count() as u64;
+        let burst_count = COALITION_BURST_COUNT / hub_count.clamp(1, get_coalition_size(role_weights.other_count));
+        Self { role_weights, max_message_count: default_count + burst_count }
+    }
+
+    pub fn get_window(&self, member: &Member) -> Window {
+        let window = Window::for_member(self.role_weights.other_count, &member.quota);
+        let message_count = window.message_count.min(self.max_message_count);
+        if member.role == Role::Voter {
+            return Window { message_count, ..window };
+        }
+        let observer_count = self.role_weights.observer_count.max(1) as u64;
+        Window {
+            message_count: message_count.min(OBSERVERS_WINDOW.message_count / observer_count),
+            byte_count: window.byte_count.min(OBSERVERS_WINDOW.byte_count / observer_count),
+        }
+    }
+}
+
 fn get_coalition_size(member_count: usize) -> u64 {
     (member_count as u64 / 5).max(1)
 }
@@ -129,6 +156,7 @@ fn get_coalition_size(member_count: usize) -> u64 {
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub member_count: usize,
+    pub role_weights: RoleWeights,
     pub sample_size: usize,
     /// Bytes per second.
     pub uplink_rate: f64,
@@ -154,6 +182,7 @@ impl Limits {
         let vote_interval = settings.get_base_vote_interval(sample_size);
         Self {
             member_count: roster.members.len(),
+            role_weights: RoleWeights::new(roster),
             sample_size: sample_size.into(),
             uplink_rate: settings.uplink_bytes_per_second.min(MAX_UPLINK) as f64,
             budget_rate: budget.bytes_per_second as f64,

@@ -11,7 +11,7 @@ use crate::roster::Roster;
 use crate::tag::TagSize;
 use crate::types::MemberId;
 
-/// The `sample_size` active members with the lowest keyed hash. No peer has any input.
+/// The `sample_size` voters with the lowest keyed hash. No peer has any input.
 #[derive(Clone, Debug)]
 pub struct Sample {
     pub roster_version: u16,
@@ -25,7 +25,7 @@ pub struct Sample {
 impl Sample {
     pub fn new(key: &NodeKey, roster: &Roster) -> Self {
         let secret = key.sample_secret();
-        let mut members: Vec<_> = roster.active_ids().collect();
+        let mut members: Vec<_> = roster.voter_ids().collect();
         members.sort_by_cached_key(|member| *blake3::keyed_hash(&secret, &member.0.to_le_bytes()).as_bytes());
         members.truncate(roster.thresholds.sample_size.into());
         let mut membership = MemberTable::default();
@@ -155,7 +155,7 @@ impl Samples {
             return self.current.thresholds;
         }
         *self.old_slot_thresholds.entry(roster.version).or_insert_with(|| {
-            let [old, current] = [roster, &self.roster].map(|roster| (roster.active_ids().count(), roster.thresholds));
+            let [old, current] = [roster, &self.roster].map(|roster| (roster.voter_ids().count(), roster.thresholds));
             compute_old_slot_thresholds(old, current).expect("the thresholds of a verified roster are in range")
         })
     }

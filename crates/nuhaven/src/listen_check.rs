@@ -16,7 +16,7 @@ pub fn list_warnings(listen: SocketAddr, member: &Member, roster: &Roster) -> Ve
     };
     let mut warnings: Vec<_> = member.addresses.iter().filter_map(describe_mismatch).collect();
     let is_unreachable = |address: &String| address.parse().is_ok_and(|address| !supports_family(listen, address));
-    let peers = roster.members.iter().filter(|peer| !peer.is_revoked && peer.keys != member.keys);
+    let peers = roster.members.iter().filter(|peer| peer.is_active_voter() && peer.keys != member.keys);
     let unreachable: Vec<_> = peers.filter(|peer| peer.addresses.iter().all(is_unreachable)).collect();
     if let Some(peer) = unreachable.first() {
         warnings.push(format!(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use nuhaven_client::types::Peer;
+use nuhaven_client::types::{MemberRole, Peer};
 
 use crate::connection::NodeArguments;
 use crate::output::{escape_line, format_table, print_json, print_text};
@@ -33,8 +33,13 @@ pub async fn print_peers(Arguments { all, node }: Arguments, json: bool) -> Resu
 
 fn format_peer(peer: &Peer) -> [String; 8] {
     let format_duration = |milliseconds: Option<u64>| milliseconds.map_or("-".into(), |value| format!("{value} ms"));
-    let roles =
-        [(peer.in_sample, "sample"), (peer.subscriber, "subscriber"), (peer.parent, "parent"), (peer.child, "child")];
+    let roles = [
+        (peer.role == MemberRole::Observer, "observer"),
+        (peer.in_sample, "sample"),
+        (peer.subscriber, "subscriber"),
+        (peer.parent, "parent"),
+        (peer.child, "child"),
+    ];
     [
         peer.member_id.to_string(),
         peer.name.clone(),

@@ -407,3 +407,35 @@ fn import_reads_the_rows_that_sorting_has_moved_above_the_header() {
     assert!(warnings.contains("line 2 precedes the header") && !warnings.contains("line 1 "), "{warnings}");
     assert_eq!(workspace.run_json("roster show list")["members"].as_array().unwrap().len(), 70);
 }
+
+#[test]
+fn roles_are_edited_imported_and_reviewed() {
+    let workspace = Workspace::with_signed_roster();
+    let [first, second, third] = [7, 8, 9].map(create_public_key);
+    workspace.assert_refused(&format!("roster add list --name crew-1 --public-key {first}"), "has no address");
+    workspace.run_json(&format!("roster add list --name crew-1 --public-key {first} --role observer"));
+    workspace.assert_refused("roster update list --name crew-1 --role voter", "has no address");
+    workspace.assert_refused("roster update list --name agency-0 --no-address", "has no address");
+    workspace.assert_refused("roster update list --name crew-1 --role chief", "is not `voter` or `observer`");
+
+    // An empty cell keeps the role of an existing member.
+    workspace.write_file("crews.csv", format!("Name,Public key,Role\ncrew-1,{first},\ncrew-2,{second},Observer\n"));
+    let output = workspace.run_command("roster import list crews.csv");
+    assert_eq!((output.status.success(), String::from_utf8_lossy(&output.stderr)), (true, "".into()));
+    for (cell, expected) in [("", "address of \"crew-3\" is empty"), ("chief", "role \"chief\" is not")] {
+        workspace.write_file("crews.csv", format!("name,public_key,address,role\ncrew-3,{third},,{cell}\n"));
+        workspace.assert_refused("roster import list crews.csv", expected);
+    }
+    let summary = workspace.sign_roster();
+    assert_eq!((&summary["active_member_count"], &summary["voter_count"]), (&json!(7), &json!(5)));
+    assert_eq!(summary["thresholds"], workspace.run_json("roster show list.v1")["thresholds"]);
+    assert_eq!(workspace.run_json("roster show list")["members"][6]["role"], "observer");
+
+    workspace.run_json("roster update list --name agency-0 --role observer --no-address");
+    let expected = json!([
+        { "member": "agency-0", "field": "role", "old": "voter", "new": "observer" },
+        { "member": "agency-0", "field": "addresses", "old": "h0.example:7000", "new": "" },
+    ]);
+    let changes = workspace.sign_roster()["changes"].take();
+    assert_eq!((&changes[0]["field"], json!(changes.as_array().unwrap()[1..])), (&json!("thresholds"), expected));
+}

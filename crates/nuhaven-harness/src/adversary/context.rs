@@ -421,7 +421,7 @@ fn get_roster_summary(engine: &Engine) -> RosterSummary {
 }
 
 fn list_honest_members(roster: &Roster, coalition: &Coalition) -> Arc<[MemberId]> {
-    let mut members: Vec<_> = roster.active_ids().filter(|id| coalition.members.binary_search(id).is_err()).collect();
+    let mut members: Vec<_> = roster.voter_ids().filter(|id| coalition.members.binary_search(id).is_err()).collect();
     members.sort_by_cached_key(|member| derive_seed(coalition.seed, "victim order", member.0.into()));
     members.into()
 }

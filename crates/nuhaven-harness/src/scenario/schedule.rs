@@ -1,6 +1,6 @@
 //! A scenario as the oracle's input.
 
-use nuhaven_oracle::{Event, Outage, Reachability, Roster, Schedule, Update};
+use nuhaven_oracle::{Event, Outage, Reachability, Schedule, Update};
 
 use super::{Fault, Operation, Scenario, UNCAPPED_LINK_SPEED};
 
@@ -16,7 +16,7 @@ impl Scenario {
             downlink_speeds: nodes().map(get_downlink_speed).collect(),
             is_pruning: self.arguments.retention_bytes.is_some(),
             publish_limit: None,
-            first_roster: Roster(nodes().map(|node| Some(self.derive_key(node).public_keys().signing)).collect()),
+            first_roster: nodes().map(|node| Some(self.derive_key(node).public_keys().signing)).collect(),
             events: events.collect(),
             updates: updates.collect(),
             duration: self.duration,

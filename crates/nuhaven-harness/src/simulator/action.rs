@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use nuhaven_oracle::Event;
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::roster::RosterDraft;
+use nuhaven_proto::roster::{Role, RosterDraft};
 use rand::RngExt;
 
 use super::Simulation;
-use super::environment::create_member;
+use super::environment::{create_member, set_role};
 use super::throttle::Throttle;
 use crate::checker::Promise;
 use crate::history::convert_roster;
@@ -61,6 +61,8 @@ pub enum Action {
     RotateKey {
         node: usize,
     },
+    /// Signs a roster that gives the nodes these roles.
+    SetRoles(Vec<(usize, Role)>),
     /// Applies the latest roster at the node.
     ApplyRoster {
         node: usize,
@@ -183,6 +185,9 @@ impl Simulation {
                 self.nodes[node].suspended_instance = None;
                 self.start_with_latest_roster(node);
             }
+            Action::SetRoles(ref roles) => self.sign_roster(|draft| {
+                roles.iter().for_each(|&(node, role)| set_role(&mut draft.members[node], node, role))
+            }),
             Action::ApplyRoster { node } => self.apply_rosters(node),
             Action::SpreadRoster => {
                 let available = self.scenario().honest_nodes().find(|node| self.availability.is_available(*node));
@@ -281,7 +286,8 @@ impl Simulation {
     fn change_members(&mut self, added_count: usize, revoked_nodes: &[usize]) {
         let member_count = self.roster().roster().members.len();
         let added_nodes = member_count..member_count + added_count;
-        let members: Vec<_> = added_nodes.clone().map(|node| create_member(self.scenario(), node)).collect();
+        let members: Vec<_> =
+            added_nodes.clone().map(|node| create_member(self.scenario(), &self.environment.options, node)).collect();
         self.sign_roster(|draft| {
             draft.members.extend(members);
             revoked_nodes.iter().for_each(|&node| draft.members[node].is_revoked = true);

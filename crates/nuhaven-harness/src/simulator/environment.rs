@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nuhaven_oracle::Catalog;
-use nuhaven_proto::roster::{Member, RosterHistory, SignedRoster};
+use nuhaven_proto::roster::{Member, Role, RosterHistory, SignedRoster};
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::StringPool;
 use parking_lot::RwLock;
@@ -40,9 +40,10 @@ impl Environment {
         let origin = Nanos::from(options.warm_up_ms) * MILLISECOND;
         let member_count = scenario.node_count() - options.joining_node_count;
         let roster = SignedRoster::create_first(scenario.derive_authority_seed(), |draft| {
-            draft.members = (0..member_count).map(|node| create_member(&scenario, node)).collect();
+            draft.members = (0..member_count).map(|node| create_member(&scenario, &options, node)).collect();
             draft.budget = scenario.budget;
-            draft.sample_size = options.full_quorums.then_some(member_count as u16);
+            let voter_count = draft.members.iter().filter(|member| member.is_active_voter()).count();
+            draft.sample_size = options.full_quorums.then_some(voter_count as u16);
         })?;
         let mut coalitions = list_coalitions(&scenario, to_unix_micros(origin))?;
         coalitions.iter_mut().for_each(|coalition| coalition.equivocation_version = options.equivocation_version);
@@ -80,6 +81,14 @@ impl Environment {
     }
 }
 
-pub fn create_member(scenario: &Scenario, node: usize) -> Member {
-    scenario.create_member(node, to_address(MemberId(node as u16)).to_string())
+pub fn create_member(scenario: &Scenario, options: &Options, node: usize) -> Member {
+    let mut member = scenario.create_member(node, String::new());
+    set_role(&mut member, node, if options.observers.contains(&node) { Role::Observer } else { Role::Voter });
+    member
+}
+
+/// Only a voter has an address.
+pub fn set_role(member: &mut Member, node: usize, role: Role) {
+    member.role = role;
+    member.addresses = Vec::from_iter((role == Role::Voter).then(|| to_address(MemberId(node as u16)).to_string()));
 }

@@ -8,7 +8,7 @@ use nuhaven_proto::message::Header;
 use nuhaven_proto::recorded::RecordedUpdates;
 use nuhaven_proto::storage::{Record, Recovered, Storage};
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
-use nuhaven_proto::wire::{self, Frame, PendingSenders, StreamPosition, TagKey, TagSize};
+use nuhaven_proto::wire::{self, Frame, PendingSenders, StreamKind, StreamPosition, TagKey, TagSize};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::network::Packet;
@@ -139,8 +139,8 @@ pub struct Monitor {
     /// An honest subscriber's key changes with its node key, and takes effect with the next merged frame.
     requested_keys: FxHashMap<MemberId, TagKey>,
     tag_keys: FxHashMap<MemberId, TagKey>,
-    /// Indexed by [`wire::StreamKind`].
-    streams: [StreamState; 2],
+    /// The stream of votes has no key. Voters and observers each have a stream of reports, with its id as the key.
+    streams: BTreeMap<Option<u32>, StreamState>,
 }
 
 impl Monitor {
@@ -298,7 +298,8 @@ impl Monitor {
         }
         let Some(key) = self.tag_keys.get(&peer).cloned() else { return };
         let position = Frame::peek_position(bytes).unwrap_or_default();
-        let mut stream = std::mem::take(&mut self.streams[position.kind as usize]);
+        let stream_key = (position.kind == StreamKind::Reports).then_some(position.stream);
+        let mut stream = self.streams.remove(&stream_key).unwrap_or_default();
         let (last_position, last_body, last_ids) = &stream.last_frame;
         if !is_merged && position == *last_position {
             let mut expected = last_body.clone();
@@ -323,7 +324,7 @@ impl Monitor {
         } else {
             self.add_violation(Promise::Liveness, format_args!("sent a malformed vote frame"));
         }
-        self.streams[position.kind as usize] = stream;
+        self.streams.insert(stream_key, stream);
     }
 
     /// Binds the votes as a subscriber does. Returns the ids of the tags.

@@ -1,6 +1,6 @@
 //! Parameters of the simulated hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -54,6 +54,9 @@ pub struct Options {
     /// The number of nodes, counted from the highest index, that the first roster does not list.
     #[arg(skip)]
     pub joining_node_count: usize,
+    /// These nodes are added as observers, without an address.
+    #[arg(skip)]
+    pub observers: BTreeSet<usize>,
     /// See [`crate::adversary::Coalition::equivocation_version`].
     #[arg(skip)]
     pub equivocation_version: Option<u16>,

@@ -9,6 +9,7 @@ mod faults;
 mod following;
 mod forgotten_echoes;
 mod model;
+mod observers;
 mod oracle;
 mod receipts;
 mod repair;

@@ -17,14 +17,16 @@ pub struct PeerSessions<'a> {
 
 impl WitnessSessions for PeerSessions<'_> {
     fn count_other_members(&self) -> usize {
-        self.roster.members.iter().filter(|member| !member.is_revoked).count().saturating_sub(1)
+        self.roster.voter_ids().filter(|&id| id != self.context.identity.id).count()
     }
 
+    /// Only voters are witnesses, because any number of observers may be slow or hostile.
     fn draw_witnesses(&mut self) -> Vec<MemberId> {
         let is_candidate =
             |peer: &Option<Box<Peer>>| peer.as_ref().is_some_and(|peer| peer.can_witness(self.context.now));
         let candidates = self.peers.iter().zip(0..=u16::MAX).filter(|(peer, _)| is_candidate(peer));
-        let mut candidates = Vec::from_iter(candidates.map(|(_, id)| MemberId(id)));
+        let mut candidates =
+            Vec::from_iter(candidates.map(|(_, id)| MemberId(id)).filter(|&id| self.roster.get_voter(id).is_some()));
         let mut witnesses = Vec::new();
         while !candidates.is_empty() && witnesses.len() < MAX_WITNESS_COUNT {
             let random = u32::from_le_bytes(self.context.identity.entropy.generate_bytes());

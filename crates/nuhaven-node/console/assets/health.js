@@ -122,7 +122,7 @@ function renderStatus(status) {
   const meter = { max: size, value: responsive, low: required, high: (required + size) / 2, optimum: size };
   Object.assign(getElement("sample-meter", HTMLMeterElement), meter);
   renderDefinitions("node-details", [
-    ["Mode", status.mode, status.mode === "voting" ? "" : "warning"],
+    ["Mode", status.mode, ["voting", "observing"].includes(status.mode) ? "" : "warning"],
     ["Throttled", status.is_throttled ? "yes" : "no"],
     ["Lag", `${status.lag_ms} ms`],
     ["Messages behind", String(status.backlog_messages)],
@@ -140,13 +140,14 @@ function renderPeers(peers) {
   const sample = peers
     .filter((peer) => peer.in_sample)
     .sort((left, right) => Number(left.responsive) - Number(right.responsive));
+  const observers = peers.filter((peer) => peer.role === "observer");
   renderDefinitions(
     "peers",
-    sample.map(({ name, responsive, round_trip_ms }) =>
-      responsive
-        ? [name, round_trip_ms === null ? "responsive" : `${round_trip_ms} ms`]
-        : [name, "unresponsive", "error"],
-    ),
+    [...sample, ...observers].map(({ name, role, responsive, idle_ms, round_trip_ms }) => {
+      if (role === "observer") return [name, `observer, last heard ${Math.round((idle_ms ?? 0) / 1000)} s ago`];
+      if (!responsive) return [name, "unresponsive", "error"];
+      return [name, round_trip_ms === null ? "responsive" : `${round_trip_ms} ms`];
+    }),
   );
 }
 

@@ -106,7 +106,7 @@ export interface Status {
   name: string;
   version: string;
   state: "recovering" | "ready" | "cut_off";
-  mode: "recovering" | "voting" | "following" | "disconnected";
+  mode: "recovering" | "voting" | "following" | "observing" | "disconnected";
   problems: { kind: string; detail: string }[];
   is_throttled: boolean;
   lag_ms: number;
@@ -121,7 +121,9 @@ export interface Status {
 
 export interface Peer {
   name: string;
+  role: "voter" | "observer";
   in_sample: boolean;
+  idle_ms: number | null;
   responsive: boolean;
   round_trip_ms: number | null;
 }

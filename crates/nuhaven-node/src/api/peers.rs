@@ -7,10 +7,11 @@ use axum::extract::State;
 use nuhaven_client::types::{Peer, PeerList};
 use nuhaven_net::PeerInfo;
 use nuhaven_proto::engine::PeerStatus;
+use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::MemberId;
 
 use super::request::Query;
-use super::roster::PROBE_TIMEOUT;
+use super::roster::{PROBE_TIMEOUT, describe_role};
 use super::{Api, ApiResult};
 use crate::stream::encode::get_member_name;
 
@@ -36,7 +37,7 @@ pub async fn list_peers(State(api): State<Arc<Api>>, mut query: Query) -> ApiRes
             status.idle_time = session.map(|session| now.saturating_sub(session.last_received));
             status.round_trip_time = session.map(|session| session.round_trip_time);
         }
-        describe_peer(get_member_name(&roster, status.member).into_owned(), &status, session)
+        describe_peer(&roster, &status, session)
     });
     Ok(Json(PeerList { peers: peers.collect() }))
 }
@@ -54,11 +55,12 @@ async fn contact_members(api: &Api) -> ApiResult<Duration> {
     Ok(start_time)
 }
 
-fn describe_peer(name: String, status: &PeerStatus, session: Option<PeerInfo>) -> Peer {
+fn describe_peer(roster: &Roster, status: &PeerStatus, session: Option<PeerInfo>) -> Peer {
     let to_millis = |duration: Duration| duration.as_millis() as u64;
     Peer {
-        name,
+        name: get_member_name(roster, status.member).into_owned(),
         member_id: status.member.0,
+        role: describe_role(roster.get_role(status.member)),
         in_sample: status.is_in_sample,
         subscriber: status.is_subscriber,
         parent: status.is_source,

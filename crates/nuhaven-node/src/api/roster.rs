@@ -8,7 +8,7 @@ use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use nuhaven_client::types;
-use nuhaven_proto::roster::{MAX_ROSTER_SIZE, Roster, RosterError, SignedRoster};
+use nuhaven_proto::roster::{MAX_ROSTER_SIZE, Role, Roster, RosterError, SignedRoster};
 use nuhaven_proto::types::MemberId;
 use nuhaven_proto::version::MAX_WIRE_VERSION;
 
@@ -124,12 +124,20 @@ fn check_upgraded_members(
     roster.check_upgraded_members(event_loop.engine().rosters().current().roster(), &max_wire_versions)
 }
 
+pub(super) fn describe_role(role: Role) -> types::MemberRole {
+    match role {
+        Role::Voter => types::MemberRole::Voter,
+        Role::Observer => types::MemberRole::Observer,
+    }
+}
+
 fn describe_roster(
     Roster { federation, version, min_wire_version, thresholds, budget, members, .. }: &Roster,
 ) -> types::Roster {
     let members = members.iter().enumerate().map(|(index, member)| types::Member {
         member_id: index as u16,
         name: member.name.clone(),
+        role: describe_role(member.role),
         signing_key: const_hex::encode(member.keys.signing),
         addresses: member.addresses.clone(),
         quota: types::Quota {

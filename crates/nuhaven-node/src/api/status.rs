@@ -107,6 +107,7 @@ fn describe_status(api: &Api, snapshot: &Snapshot) -> Status {
             Mode::Recovering => NodeMode::Recovering,
             Mode::Voting => NodeMode::Voting,
             Mode::Following => NodeMode::Following,
+            Mode::Observing => NodeMode::Observing,
             Mode::Disconnected => NodeMode::Disconnected,
         },
         problems: snapshot.problems.clone(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use nuhaven_client::types::NodeProblem;
 use nuhaven_net::UnreachableCause;
 use nuhaven_proto::engine::{NodeState, Problem, Status};
-use nuhaven_proto::roster::Roster;
+use nuhaven_proto::roster::{Role, Roster};
 use nuhaven_proto::types::MemberId;
 
 use crate::stream::encode::get_member_name;
@@ -14,7 +14,7 @@ use crate::stream::encode::get_member_name;
 /// A problem that comes and goes is logged at most this often.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Lists the engine's problems and, if it lacks its quorum, one problem for each cause of unreachable members.
+/// Lists the engine's problems and, if it lacks its quorum, one problem for each cause of unreachable voters.
 pub fn list_problems(
     status: &Status,
     roster: &Roster,
@@ -22,9 +22,8 @@ pub fn list_problems(
 ) -> Vec<NodeProblem> {
     let lacks_quorum = status.problems.iter().any(|problem| matches!(problem, Problem::NoQuorum { .. }));
     let mut causes = BTreeMap::new();
-    for (member, cause) in
-        (lacks_quorum || status.state != NodeState::Ready).then(list_unreachable_peers).into_iter().flatten()
-    {
+    let peers = (lacks_quorum || status.state != NodeState::Ready).then(list_unreachable_peers).into_iter().flatten();
+    for (member, cause) in peers.filter(|&(member, _)| roster.get_role(member) == Role::Voter) {
         causes.entry(cause.get_kind()).or_insert((0, member, cause)).0 += 1;
     }
     let unreachable = causes.into_iter().map(|(kind, (count, member, cause))| {

@@ -23,7 +23,7 @@ pub(super) fn check_gaps(context: &Context, node: usize, log: &Log, violations: 
     }
 }
 
-/// Returns a member that was connected to `node` throughout its wait for `gap`, and retained the last message of the gap.
+/// Returns a voter that was connected to `node` throughout its wait for `gap`, and retained the last message of the gap.
 /// Logs are pruned from their start, so that member also had the path from there to the sender's latest id.
 fn find_holder(context: &Context, node: usize, gap: &Gap) -> Option<usize> {
     let states = context.reachability.list_states(gap.at.saturating_sub(GAP_DEADLINE), gap.at);
@@ -32,8 +32,10 @@ fn find_holder(context: &Context, node: usize, gap: &Gap) -> Option<usize> {
     let start = states.first()?.since.max(gap.at.saturating_sub(GAP_DEADLINE));
     let is_last = |message: &crate::Message| message.sender == gap.sender && message.origin_seq == gap.last_seq;
     let last = context.messages.iter().position(is_last).filter(|_| start < gap.at)?;
+    let rosters = context.schedule.list_rosters();
     let is_holder = |holder: &&NodeHistory| {
         holder.node != node
+            && states.iter().all(|state| !rosters[state.versions[node]].observers.contains(&holder.node))
             && states.iter().all(|state| state.is_connected(node, holder.node) && state.is_reachable[holder.node])
             && has_retained(context, holder, last as u32, gap, start)
     };

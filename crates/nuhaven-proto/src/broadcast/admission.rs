@@ -110,10 +110,7 @@ impl Broadcast {
     }
 
     pub fn get_window(&self, sender: MemberId) -> Window {
-        let members = &self.roster.members;
-        let Some(member) = members.get(sender.index()) else { return Window::default() };
-        let window = Window::for_member(members.len(), &member.quota);
-        Window { message_count: window.message_count.min(self.max_window_message_count), ..window }
+        self.roster.members.get(sender.index()).map_or_else(Window::default, |member| self.windows.get_window(member))
     }
 
     /// Returns the header of another version in the slot of `reference`, which `peer` has sent.

@@ -60,7 +60,7 @@ pub use pruned::PrunedHistory;
 pub use records::{Delivery, UpdateState};
 use tally::{Planes, Tally};
 
-use crate::config::Window;
+use crate::config::EchoWindows;
 use crate::flow::Bucket;
 use crate::frontier::Frontier;
 use crate::member_table::MemberTable;
@@ -96,7 +96,7 @@ pub struct Broadcast {
     /// The current version of `rosters`.
     roster: Arc<Roster>,
     first_overlapping_version: OnceCell<u16>,
-    max_window_message_count: u64,
+    windows: EchoWindows,
     samples: Samples,
     now: Duration,
     frontier: Frontier,
@@ -147,7 +147,7 @@ impl Broadcast {
             promises: MemberTable::default(),
             proposals: Proposals::default(),
             member_id,
-            max_window_message_count: Window::compute_max_message_count(&roster),
+            windows: EchoWindows::new(&roster),
             roster,
             samples,
             frontier,
@@ -296,7 +296,7 @@ impl Broadcast {
     pub fn handle_rosters(&mut self, rosters: &RosterHistory) -> Vec<Voter> {
         (self.rosters, self.roster) = (rosters.clone(), rosters.current().roster().clone());
         self.first_overlapping_version.take();
-        self.max_window_message_count = Window::compute_max_message_count(&self.roster);
+        self.windows = EchoWindows::new(&self.roster);
         self.evidence.retain_listed_keys(rosters);
         let mut removed_voters = self.samples.set_roster(&self.roster);
         removed_voters.retain(|voter| voter.member != self.member_id);

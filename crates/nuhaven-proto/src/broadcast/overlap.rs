@@ -29,7 +29,7 @@ pub fn find_first_overlapping_version(rosters: &RosterHistory) -> u16 {
 
 fn do_majorities_overlap(earlier: &Roster, later: &Roster) -> bool {
     let [Ok(earlier_model), Ok(later_model)] =
-        [earlier, later].map(|roster| FaultModel::with_defaults(roster.active_ids().count()))
+        [earlier, later].map(|roster| FaultModel::with_defaults(roster.voter_ids().count()))
     else {
         return false;
     };
@@ -38,8 +38,8 @@ fn do_majorities_overlap(earlier: &Roster, later: &Roster) -> bool {
         > later_model.get_honest_count() + count_lost_keys(earlier, later) + forgetful_count
 }
 
-/// Counts the active keys of `roster` that `other` lacks.
+/// Counts the voters' keys of `roster` that are no voter's in `other`.
 fn count_lost_keys(roster: &Roster, other: &Roster) -> usize {
-    let get_key = |roster: &Roster, member| roster.get_active(member).map(|member| member.keys.signing);
-    roster.active_ids().filter(|&member| get_key(roster, member) != get_key(other, member)).count()
+    let get_key = |roster: &Roster, member| roster.get_voter(member).map(|member| member.keys.signing);
+    roster.voter_ids().filter(|&member| get_key(roster, member) != get_key(other, member)).count()
 }

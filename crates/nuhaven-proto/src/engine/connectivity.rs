@@ -26,7 +26,7 @@ impl Engine {
         let reply = ProbeReply {
             nonce: probe.nonce,
             roster: self.get_roster_summary(),
-            position: self.announcer.renew_subscription(now, peer),
+            position: self.get_announcer(peer).renew_subscription(now, peer),
             is_voting: self.get_permission() == Permission::All,
             is_cut_off: self.liveness.is_disconnected(),
             is_leaf: !self.relay.is_relay(),
@@ -97,6 +97,9 @@ impl Engine {
         if self.state() == NodeState::Ready {
             self.timers.ready_at = now;
         }
+        if self.following.is_observer {
+            self.liveness.request_keepalives(now, self.broadcast.samples());
+        }
         let (members, nonce) =
             self.liveness.poll_probes(now, self.member_id, self.broadcast.samples(), self.following.is_following());
         let (roster, stream) = (self.get_roster_summary(), self.announcer.stream());
@@ -134,9 +137,11 @@ impl Engine {
     }
 
     fn has_all_votes(&self, voter: Voter) -> bool {
+        let (has_state, has_votes) = self.subscriptions.get_progress(voter);
+        // An observer has cast no vote that it could have forgotten.
+        let is_complete = if self.following.is_observer { has_state } else { has_votes };
         // Only a probe reply shows that the member is on this node's branch of the roster.
-        let has_answered = voter.member == self.member_id
-            || (self.subscriptions.get_progress(voter).1 && self.liveness.has_replied(voter.member));
+        let has_answered = voter.member == self.member_id || (is_complete && self.liveness.has_replied(voter.member));
         has_answered && !self.binder.has_dropped_commits(voter)
     }
 
@@ -174,6 +179,8 @@ impl Engine {
             self.limits.stall_timeout + self.liveness.median_round_trip_time(),
             may_vote,
         );
+        self.subscriptions.needs_whole_sample =
+            self.following.is_observer && self.recovery.as_ref().is_some_and(Recovery::awaits_quorum);
         if was_following != self.following.is_following() {
             self.subscriptions.set_kind(if was_following { StreamKind::Votes } else { StreamKind::Reports });
             for voter in self.broadcast.samples().voters().to_vec() {
@@ -183,7 +190,7 @@ impl Engine {
             }
             self.broadcast.mark_all_changed();
             let (backlog, lag_ms) = (reported_count - delivered_count, self.following.get_lag(now).as_millis());
-            match (was_following, self.recovery.is_some()) {
+            match (was_following, self.recovery.is_some() || self.following.is_observer) {
                 (_, true) => {}
                 (true, _) => tracing::info!(backlog, "voting again"),
                 (false, _) => tracing::info!(backlog, lag_ms, "behind the network; following without voting"),

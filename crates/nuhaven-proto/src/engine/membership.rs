@@ -7,8 +7,9 @@ use rand::seq::IndexedRandom;
 use super::{Engine, Event, NodeState, VoterInput};
 use crate::config::Limits;
 use crate::flow::Allowances;
-use crate::roster::{RosterError, RosterFork, RosterHistory, RosterPacket, SignedRoster};
+use crate::roster::{Role, RosterError, RosterFork, RosterHistory, RosterPacket, SignedRoster};
 use crate::storage::{Record, Recovered};
+use crate::sync::Recovery;
 use crate::timeouts::CONFIRMATION_TIMEOUT;
 use crate::types::{Class, MemberId, MessageRef, Now};
 use crate::wire::{Frame, Packet, ProbeReply, RosterSummary};
@@ -181,6 +182,25 @@ impl Engine {
         }
     }
 
+    pub(super) fn get_role(&self, member: MemberId) -> Role {
+        // The first test saves a cache miss in the roster.
+        if self.limits.role_weights.observer_count == 0 && member != self.member_id {
+            return Role::Voter;
+        }
+        self.rosters.current().roster().get_role(member)
+    }
+
+    /// Applies this node's role in the current roster. A new voter recovers as after a start, because an observer's recovery
+    /// has not looked for the votes of an earlier process.
+    pub(super) fn apply_role(&mut self) {
+        let is_observer = self.get_role(self.member_id) == Role::Observer;
+        self.proposer.is_observer = is_observer;
+        if std::mem::replace(&mut self.following.is_observer, is_observer) && !is_observer {
+            self.recovery = Some(Recovery::default());
+            self.broadcast.samples().voters().iter().for_each(|&voter| self.subscriptions.restart_stream(voter));
+        }
+    }
+
     fn handle_new_roster(&mut self, signed: &SignedRoster) {
         self.durability.log().append(Record::Roster(&self.roster_log.create_record(signed)));
         self.durability.log().request_sync();
@@ -204,6 +224,7 @@ impl Engine {
         self.output.events.push(Event::RosterChanged(roster.clone()));
         self.limits = Limits::new(&self.settings, &roster);
         self.apply_limits();
+        self.apply_role();
         let has_same_key = |member| {
             let [old_keys, new_keys] = [&previous, &roster].map(|roster| Some(roster.get_active(member)?.keys));
             old_keys == new_keys
@@ -221,7 +242,11 @@ impl Engine {
         if previous.budget != roster.budget {
             self.responder.handle_budget_change();
         }
-        self.announcer.retain_subscribers(|member| roster.get_active(member).is_some());
+        for (announcer, role) in
+            [(&mut self.announcer, Role::Voter), (&mut self.observer_feed.announcer, Role::Observer)]
+        {
+            announcer.retain_subscribers(|member| roster.get_active(member).is_some_and(|member| member.role == role));
+        }
         let summary = self.get_roster_summary();
         for member in self.revocations.handle_roster_change(self.now.monotonic, &previous, &roster, summary) {
             self.advertise_revocation(member, summary);

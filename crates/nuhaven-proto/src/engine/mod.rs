@@ -77,7 +77,7 @@ use crate::sync::{
 use crate::timeouts::IDLE_TIMEOUT;
 use crate::types::{Class, MemberId, Now, SendQueues, Transmit};
 use crate::verify::Verifier;
-use crate::votes::{Announcement, Announcer, Binder, Subscriptions};
+use crate::votes::{Announcement, Announcer, Binder, ObserverFeed, Subscriptions};
 use crate::wire::{FrameRequest, Packet};
 
 /// Timeouts are checked at this interval while anything is in progress.
@@ -170,6 +170,7 @@ pub struct Engine {
     payloads: Payloads,
     broadcast: Broadcast,
     announcer: Announcer,
+    observer_feed: ObserverFeed,
     subscriptions: Subscriptions,
     binder: Binder,
     requester: Requester,
@@ -235,6 +236,7 @@ impl Engine {
             allowances: Allowances::default(),
             payloads: Payloads::new(verifier),
             announcer: Announcer::new(stream),
+            observer_feed: ObserverFeed::new(!stream),
             subscriptions: Subscriptions::new(key.sample_secret(), tag_size),
             binder: Binder::new(rng.random()),
             publisher: Publisher::new(now.monotonic, key, member_id),
@@ -259,6 +261,7 @@ impl Engine {
             rng,
         };
         engine.apply_limits();
+        engine.apply_role();
         engine.restore_state(recovered);
         Ok(engine)
     }
@@ -346,12 +349,12 @@ impl Engine {
     /// Sends a packet that `peer` has requested, and charges it to the peer's next requests.
     fn send_reply(&mut self, peer: MemberId, packet: &Packet) {
         let bytes = packet.encode();
-        self.allowances.try_charge(self.now.monotonic, &self.limits, peer, bytes.len());
+        self.allowances.try_charge(self.now.monotonic, &self.limits, peer, self.get_role(peer), bytes.len());
         self.output.transmits.push(Transmit { peer, class: Class::Control, bytes });
     }
 
     fn try_charge(&mut self, peer: MemberId, cost: usize) -> bool {
-        let is_allowed = self.allowances.try_charge(self.now.monotonic, &self.limits, peer, cost);
+        let is_allowed = self.allowances.try_charge(self.now.monotonic, &self.limits, peer, self.get_role(peer), cost);
         self.counters.refused_requests += u64::from(!is_allowed);
         is_allowed
     }
@@ -383,7 +386,7 @@ impl Engine {
             _ if !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
             Packet::Probe(probe) => self.handle_probe(peer, &probe),
             Packet::FrameRequest(request) => drop(self.frame_requests.insert(peer, request)),
-            Packet::Unsubscribe(kind) => self.announcer.unsubscribe(peer, kind),
+            Packet::Unsubscribe(kind) => self.get_announcer(peer).unsubscribe(peer, kind),
             Packet::Query(slots) => self.handle_query(peer, slots),
             Packet::ChainQuery(intervals) => self.handle_chain_query(peer, &intervals),
             Packet::Pull(targets, byte_limit) => {
@@ -483,8 +486,11 @@ impl Engine {
         }
         // A subscriber probes each of its voters once per round.
         let subscription_lifetime = Liveness::PROBE_INTERVAL * (3 * self.limits.sample_size as u32 + 120);
-        self.announcer
-            .remove_expired(now.saturating_sub(subscription_lifetime), |chain| self.broadcast.is_chain_closed(chain));
+        for announcer in [&mut self.announcer, &mut self.observer_feed.announcer] {
+            announcer.remove_expired(now.saturating_sub(subscription_lifetime), |chain| {
+                self.broadcast.is_chain_closed(chain)
+            });
+        }
         self.requester.remove_unused_sources(now);
         self.lookups.expire_results();
         self.stability.remove_expired(now);
@@ -519,6 +525,7 @@ impl Protocol for Engine {
         let now = self.now.monotonic;
         self.limits.set_reduced_uplink_rate(&self.settings, queues.get_reduced_uplink_rate());
         self.release_durable_outputs();
+        self.observer_feed.poll_frames(now, &self.limits, &self.announcer, &mut self.output.transmits);
         self.send_own_messages(queues);
         let is_maintenance_due = now >= self.get_maintenance_time() || self.timers.maintained_at.is_zero();
         let is_batch_due = is_maintenance_due || self.get_batch_time().is_some_and(|due_at| due_at <= now);

@@ -40,7 +40,7 @@ impl Engine {
         let members =
             samples.voters().iter().map(|voter| voter.member).chain(sources).take_while(|_| !self.requester.is_idle());
         let usable = members.filter(|&member| {
-            !self.payloads.is_banned(now, member) && self.broadcast.roster().get_active(member).is_some()
+            !self.payloads.is_banned(now, member) && self.broadcast.roster().get_voter(member).is_some()
         });
         let peers = usable.filter_map(|member| Some((estimate_round_trip_time(member)?, member))).collect();
         if !self.durability.is_congested() {
@@ -123,7 +123,7 @@ impl Engine {
     }
 
     pub(super) fn handle_pull(&mut self, peer: MemberId, targets: Vec<Target>, extent: Extent, byte_limit: u32) {
-        self.responder.start_pull(peer, byte_limit);
+        self.responder.start_pull(peer, self.get_role(peer), byte_limit);
         for target in targets {
             match self.find_source(target, extent) {
                 Some((lookup, extent)) => {
@@ -368,11 +368,11 @@ impl Engine {
         !self.liveness.is_disconnected() && self.confirmation.is_confirmed() && !self.rosters.has_discarded_version()
     }
 
-    /// Asks all members for what the usual peers lack, and records a gap for pruned history that none of them serves.
+    /// Asks all voters for what the usual peers lack, and records a gap for pruned history that none of them serves.
     fn search_history(&mut self, queues: &dyn SendQueues) {
         let now = self.now.monotonic;
         let list_members =
-            || Vec::from_iter(self.rosters.current().roster().active_ids().filter(|&member| member != self.member_id));
+            || Vec::from_iter(self.rosters.current().roster().voter_ids().filter(|&member| member != self.member_id));
         let storage = &mut self.durability.log().storage;
         for reference in storage.take_damaged() {
             // The findings of the scrub stay out of the queue of pulls, where thousands would delay all others.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Counters, Engine, Mode, NodeState, Now, PeerStatus, Problem, Status};
 use crate::flow::TrafficRates;
-use crate::roster::RosterHistory;
+use crate::roster::{Role, RosterHistory};
 use crate::types::{MemberId, MessageId, Slot};
 
 /// A sender counts as throttled if a message has waited this long for its window.
@@ -41,6 +41,8 @@ impl Engine {
             Mode::Recovering
         } else if self.liveness.is_disconnected() || self.confirmation.is_overdue(self.now.monotonic) {
             Mode::Disconnected
+        } else if self.following.is_observer {
+            Mode::Observing
         } else if self.following.is_following() {
             Mode::Following
         } else {
@@ -52,7 +54,7 @@ impl Engine {
         match self.mode() {
             Mode::Recovering => NodeState::Recovering,
             Mode::Disconnected => NodeState::CutOff,
-            Mode::Voting | Mode::Following => NodeState::Ready,
+            Mode::Voting | Mode::Following | Mode::Observing => NodeState::Ready,
         }
     }
 
@@ -76,7 +78,7 @@ impl Engine {
             backlog_messages,
             sample_size: self.sample().len(),
             responsive_sample_size: self.liveness.responsive_count(),
-            subscriber_count: self.announcer.subscriber_count(),
+            subscriber_count: self.announcer.subscriber_count() + self.observer_feed.announcer.subscriber_count(),
             outbox_messages,
             outbox_bytes,
             tracked_messages: self.broadcast.version_count(),
@@ -161,10 +163,14 @@ impl Engine {
             PeerStatus {
                 member,
                 is_in_sample: self.broadcast.samples().current().contains(member),
-                is_subscriber: self.announcer.is_subscriber(member),
+                is_subscriber: self.announcer.is_subscriber(member)
+                    || self.observer_feed.announcer.is_subscriber(member),
                 is_source: self.relay.is_source(member),
                 is_recipient: self.relay.is_recipient(member),
-                is_responsive: heard_at.is_some() && self.liveness.is_responsive(now, member),
+                is_responsive: match self.get_role(member) {
+                    Role::Voter => heard_at.is_some() && self.liveness.is_responsive(now, member),
+                    Role::Observer => self.liveness.has_recent_keepalive(now, member),
+                },
                 idle_time: heard_at.map(|heard_at| now - heard_at),
                 round_trip_time: self.liveness.get_round_trip_time(member),
             }

@@ -8,9 +8,10 @@ use super::{Engine, Event, VoterInput};
 use crate::broadcast::{Delivery, Permission};
 use crate::flow::Allowances;
 use crate::history::LogHistory;
+use crate::roster::Role;
 use crate::storage::{DeliveryNotes, Gap, Purpose, Record};
 use crate::types::{MemberId, MessageId, MessageRef, SendQueues};
-use crate::votes::FrameResult;
+use crate::votes::{Announcer, FrameResult};
 use crate::wire::{Frame, Packet};
 
 /// Frames take at most this share of the uplink.
@@ -25,9 +26,18 @@ const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(400);
 impl Engine {
     pub(super) fn get_permission(&self) -> Permission {
         match (&self.recovery, self.following.is_following()) {
+            _ if self.following.is_observer => Permission::None,
             (Some(recovery), _) if !recovery.may_vote() => Permission::None,
             (_, true) => Permission::Feedback,
             (_, false) => Permission::All,
+        }
+    }
+
+    /// Returns the announcer that holds the subscription of `peer`.
+    pub(super) fn get_announcer(&mut self, peer: MemberId) -> &mut Announcer {
+        match self.get_role(peer) {
+            Role::Voter => &mut self.announcer,
+            Role::Observer => &mut self.observer_feed.announcer,
         }
     }
 
@@ -135,7 +145,12 @@ impl Engine {
             let has_room =
                 queues.add_to_backlog(&self.output.transmits) < self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG);
             if has_room && self.try_charge(peer, self.limits.member_count) {
-                let parts = self.announcer.handle_request(self.now.monotonic, peer, &request);
+                let parts = match self.get_role(peer) {
+                    Role::Voter => self.announcer.handle_request(self.now.monotonic, peer, &request),
+                    Role::Observer => {
+                        self.observer_feed.handle_request(self.now.monotonic, &self.announcer, peer, &request)
+                    }
+                };
                 parts.iter().for_each(|packet| self.send_reply(peer, packet));
             }
         }

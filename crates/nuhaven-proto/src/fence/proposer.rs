@@ -1,4 +1,4 @@
-//! Sends this node's fence requests to all members until each has answered, and counts the replies.
+//! Sends this node's fence requests to all voters until each has answered, and counts the replies.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -69,7 +69,10 @@ struct Retry {
 
 #[derive(Default)]
 pub struct Proposer {
-    /// The signing key of each active member.
+    /// An observer gets no fence requests, which show that a voter has restarted and may have lost its promise. So it repeats
+    /// its `Prepare` to one voter per [`MAX_RETRY_INTERVAL`].
+    pub is_observer: bool,
+    /// The signing key of each voter.
     members: BTreeMap<MemberId, [u8; 32]>,
     quorum: usize,
     /// The request, and the batch that makes it durable.
@@ -92,7 +95,7 @@ impl Proposer {
 
     /// An added member or a new key has given no promise, and a reply of a retired key no longer counts.
     pub fn set_roster(&mut self, roster: &Roster) {
-        let members = BTreeMap::from_iter(roster.active_ids().map(|id| (id, roster.members[id.index()].keys.signing)));
+        let members = BTreeMap::from_iter(roster.voter_ids().map(|id| (id, roster.members[id.index()].keys.signing)));
         self.replies.retain(|member, _| members.get(member) == self.members.get(member));
         self.unanswered.retain(|member, _| members.contains_key(member));
         let added = members.iter().filter(|&(member, key)| self.members.get(member) != Some(key));
@@ -136,11 +139,11 @@ impl Proposer {
                 members.push(member);
             }
         }
-        if is_overdue && !self.is_awaited && self.overdue_timer.try_fire(now, MAX_RETRY_INTERVAL) {
+        let repeat_count = if is_overdue { OVERDUE_MEMBER_COUNT } else { usize::from(self.is_observer) };
+        if repeat_count > 0 && !self.is_awaited && self.overdue_timer.try_fire(now, MAX_RETRY_INTERVAL) {
             let later = self.members.range(self.last_repeated..).skip(1);
-            members.extend(
-                later.chain(self.members.range(..=self.last_repeated)).take(OVERDUE_MEMBER_COUNT).map(|(&id, _)| id),
-            );
+            members
+                .extend(later.chain(self.members.range(..=self.last_repeated)).take(repeat_count).map(|(&id, _)| id));
             self.last_repeated = members.last().copied().unwrap_or_default();
         }
         Some((request, members))
@@ -153,7 +156,9 @@ impl Proposer {
 
     /// Sends the request again at once to `member`, which has just started. It may have lost its promise with its disk.
     pub fn repeat_request(&mut self, member: MemberId) {
-        self.unanswered.insert(member, Retry::default());
+        if self.members.contains_key(&member) {
+            self.unanswered.insert(member, Retry::default());
+        }
     }
 
     /// Returns whether `reply` answers the present request or its `Prepare`.
@@ -170,9 +175,9 @@ impl Proposer {
         self.verified.push_front(signed);
     }
 
-    /// Records a current reply whose proof is valid.
+    /// Records a current reply whose proof is valid, if `member` is a voter.
     pub fn record_reply(&mut self, member: MemberId, reply: FenceReply) {
-        let Some((signed, _)) = self.request else { return };
+        let Some((signed, _)) = self.request.filter(|_| self.members.contains_key(&member)) else { return };
         if signed.request.tip.is_none() || reply.accepted == Some(signed) {
             self.unanswered.remove(&member);
             if self.is_awaited {

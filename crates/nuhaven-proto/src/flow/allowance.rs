@@ -5,13 +5,16 @@ use std::time::Duration;
 use super::{Bucket, Rate};
 use crate::config::Limits;
 use crate::member_table::MemberTable;
+use crate::roster::Role;
 use crate::types::MemberId;
 
-/// Divided equally among the members.
+/// Divided among the members by their roles' weights.
 const RESERVED_RATE: f64 = 2.5e6;
 const RESERVED_BURST: f64 = 128e3;
 /// For members that have used their reserved share.
 const POOL_RATE: Rate = Rate::new(1.5e6, 4e6);
+/// Observers have a pool of their own, so that they cannot use up that of the voters.
+const OBSERVER_POOL_RATE: Rate = Rate::new(POOL_RATE.per_second / 5.0, POOL_RATE.burst / 5.0);
 /// The most that one message adds to an honest voter's frames, and the size of frames without votes per second.
 const FRAME_BYTES_PER_MESSAGE: f64 = 16.0;
 const FRAME_OVERHEAD_RATE: f64 = 100e3;
@@ -20,6 +23,7 @@ const FRAME_OVERHEAD_RATE: f64 = 100e3;
 pub struct Allowances {
     reserved: MemberTable<Bucket>,
     pool: Bucket,
+    observer_pool: Bucket,
     frames: MemberTable<Bucket>,
     refusals: MemberTable<Bucket>,
 }
@@ -30,9 +34,13 @@ impl Allowances {
     pub const SIGNATURE_COST: usize = 20_000;
 
     /// Charges `cost` unless the peer's share and the pool are both used up.
-    pub fn try_charge(&mut self, now: Duration, limits: &Limits, peer: MemberId, cost: usize) -> bool {
-        let rate = Rate::new(RESERVED_RATE / limits.member_count as f64, RESERVED_BURST);
-        self.reserved[peer].try_take(now, rate, cost as f64) || self.pool.try_take(now, POOL_RATE, cost as f64)
+    pub fn try_charge(&mut self, now: Duration, limits: &Limits, peer: MemberId, role: Role, cost: usize) -> bool {
+        let rate = Rate::new(RESERVED_RATE * limits.role_weights.get_share(role), RESERVED_BURST);
+        let (pool, pool_rate) = match role {
+            Role::Voter => (&mut self.pool, POOL_RATE),
+            Role::Observer => (&mut self.observer_pool, OBSERVER_POOL_RATE),
+        };
+        self.reserved[peer].try_take(now, rate, cost as f64) || pool.try_take(now, pool_rate, cost as f64)
     }
 
     /// Returns whether a frame is within what an honest voter sends at the full budget.

@@ -419,7 +419,7 @@ impl Relay {
     }
 
     /// Sends a run of [`Unit::split_messages`] of this node, with at most about `room` bytes if it has to push them to more
-    /// members than fit. Returns the offer of its own stripe.
+    /// members than fit. Returns the offer of its own stripe, which an observer lacks.
     #[expect(clippy::too_many_arguments)]
     pub fn inject_messages(
         &mut self,
@@ -435,12 +435,13 @@ impl Relay {
         let has_failed = self.injector.get_head_retry_count(messages[0].header().reference()) > Some(0);
         messages.iter().for_each(|message| self.injector.record_sending(now, message.header().reference()));
         let size: usize = messages.iter().map(|message| message.bytes().len()).sum();
-        let own_stripe = self.topology.get_stripe(self.member_id)?;
+        let own_stripe = roster.get_active(self.member_id).map(|_| self.topology.get_stripe(self.member_id))?;
         let is_direct = self.data_shard_count < MIN_DATA_SHARD_COUNT || self.try_charge_direct_push(now, size);
         if is_direct || has_failed {
             self.push_messages(messages, (room / size).max(MAX_STRIPE_COUNT), transmits);
         }
-        if is_direct {
+        // No shard returns to an observer either.
+        if is_direct || own_stripe.is_none() {
             for header in messages.iter().map(Message::header) {
                 let share = Share::new(&self.limits, roster, header.slot(), header.message_size());
                 self.queue.push_item(now, share, 0, Item::Push(header.slot(), None));
@@ -448,6 +449,8 @@ impl Relay {
             let seqs = [0, messages.len() - 1].map(|index| messages[index].header().slot().seq);
             self.injector.record_return(seqs[0], seqs[1]);
             self.has_new_items = true;
+        }
+        if is_direct {
             return None;
         }
         let unit = Unit::new(messages, nonce, self.data_shard_count);
@@ -458,8 +461,8 @@ impl Relay {
                 [first].into_iter().chain((second != first).then_some(second)).filter(|&root| root != self.member_id);
             transmits.extend(roots.map(|peer| Transmit { peer, class: Class::Inject, bytes: bytes.clone() }));
         }
+        let offer = offers.swap_remove(own_stripe?);
         self.assembly.insert_own_unit(now, key, unit.content);
-        let offer = offers.swap_remove(own_stripe);
         let packet = offer.encode();
         Some(self.check_offer(self.member_id, offer, packet)?.0)
     }

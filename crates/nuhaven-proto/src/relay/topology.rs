@@ -1,6 +1,6 @@
 //! The stripes, partners and roots, which every member derives from the roster.
 //!
-//! The members, in a pseudorandom order, fill the rows of a table whose columns are the *stripes*. For each pair of stripes,
+//! The voters, in a pseudorandom order, fill the rows of a table whose columns are the *stripes*. For each pair of stripes,
 //! a pseudorandom rotation matches their full rows. A member thus has one *partner* in every other stripe, and each link
 //! carries shards both ways. The members of an incomplete last row are each other's partners, and have one-way links from
 //! the remaining stripes.
@@ -27,13 +27,13 @@ pub struct Topology {
     /// Row by row.
     members: Vec<MemberId>,
     stripe_count: usize,
-    /// The index of each active member in `members`.
+    /// The index of each voter in `members`.
     positions: MemberTable<Option<u16>>,
 }
 
 impl Topology {
     pub fn new(roster: &Roster) -> Self {
-        Self::from_members(u128::from_le_bytes(roster.federation.0) as u64, roster.active_ids().collect())
+        Self::from_members(u128::from_le_bytes(roster.federation.0) as u64, roster.voter_ids().collect())
     }
 
     fn from_members(seed: u64, mut members: Vec<MemberId>) -> Self {

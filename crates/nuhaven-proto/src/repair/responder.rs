@@ -1,4 +1,4 @@
-//! Serves pulls. The peer that has been served least goes first, within what the uplink has left.
+//! Serves pulls. The peer that has been served least for its role's weight goes first, within what the uplink has left.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -8,14 +8,17 @@ use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
 use crate::message::MAX_MESSAGE_SIZE;
+use crate::roster::Role;
 use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage};
 use crate::types::{Class, MemberId, MessageRef, SendQueues, Slot, Transmit};
 
-/// Divided among the members, within these bounds for each.
+/// Divided among the voters, within these bounds for each. An observer gets its part among the peers with queued lookups.
 const MAX_QUEUED_LOOKUPS: usize = 131_072;
 const PEER_QUEUE_SIZES: (usize, usize) = (256, 1024);
 const MAX_READS_PER_PEER: usize = 64;
 const MAX_READS: usize = 1024;
+/// The lookup thread serves members in turn, so an observer's read starts only below this total.
+const MAX_READS_FOR_OBSERVER: usize = MAX_READS / 5;
 /// Charged when a read starts.
 const READ_COST: u64 = 4096;
 /// Pulls use an idle uplink. A busy one serves this share of the budget, up to [`MAX_UPLINK_BACKLOG`].
@@ -40,6 +43,7 @@ pub enum Extent {
 
 #[derive(Default)]
 struct Peer {
+    role: Role,
     lookups: VecDeque<(Duration, Lookup, Extent)>,
     read_count: usize,
     /// What remains of the byte limits of its unfinished pulls. The last response may exceed it.
@@ -73,8 +77,9 @@ impl Responder {
     }
 
     /// Call it before the lookups of each pull.
-    pub fn start_pull(&mut self, member: MemberId, byte_limit: u32) {
+    pub fn start_pull(&mut self, member: MemberId, role: Role, byte_limit: u32) {
         let peer = &mut self.peers[member];
+        peer.role = role;
         let is_idle = peer.lookups.is_empty() && peer.read_count == 0;
         peer.remaining_bytes = (if is_idle { 0 } else { peer.remaining_bytes }).saturating_add(byte_limit as usize);
     }
@@ -94,8 +99,11 @@ impl Responder {
             peer.served_cost = peer.served_cost.max(self.last_served_cost);
             self.order.insert((peer.served_cost, member));
         }
-        if peer.lookups.len() < (MAX_QUEUED_LOOKUPS / limits.member_count).clamp(PEER_QUEUE_SIZES.0, PEER_QUEUE_SIZES.1)
-        {
+        let (peer_count, min_size) = match peer.role {
+            Role::Voter => (limits.role_weights.other_count, PEER_QUEUE_SIZES.0),
+            Role::Observer => (self.order.len(), 1),
+        };
+        if peer.lookups.len() < (MAX_QUEUED_LOOKUPS / peer_count.max(1)).clamp(min_size, PEER_QUEUE_SIZES.1) {
             peer.lookups.push_back((now + RESPONSE_LIFETIME, lookup, extent));
         } else {
             self.expired_count += 1;
@@ -148,8 +156,11 @@ impl Responder {
                 continue;
             };
             let result = storage.try_look_up(lookup);
-            let may_read =
-                peer.read_count == 0 || (peer.read_count < MAX_READS_PER_PEER && self.read_count < MAX_READS);
+            let may_read = peer.read_count < MAX_READS_PER_PEER
+                && match peer.role {
+                    Role::Voter => peer.read_count == 0 || self.read_count < MAX_READS,
+                    Role::Observer => self.read_count < MAX_READS_FOR_OBSERVER,
+                };
             let has_turn = peer.reserved_bucket.try_take(now, peer_rate, 0.0) || backlog <= max_idle_backlog;
             if !has_turn || queues.get_queued_bytes(member) >= MAX_PEER_BACKLOG || (result.is_err() && !may_read) {
                 blocked.push(position);
@@ -165,7 +176,8 @@ impl Responder {
                 peer.deferred_cost += READ_COST;
             }
             let peer = &mut self.peers[member];
-            peer.served_cost += std::mem::take(&mut peer.deferred_cost) + 1;
+            let cost = (std::mem::take(&mut peer.deferred_cost) + 1) as f64;
+            peer.served_cost += (cost / limits.role_weights.get_relative_weight(peer.role)) as u64;
             self.last_served_cost = self.last_served_cost.max(served_cost);
             self.order.extend((!peer.lookups.is_empty()).then_some((peer.served_cost, member)));
         }

@@ -16,7 +16,7 @@ pub struct RosterDraft {
     pub min_wire_version: u8,
     /// Indexed by member id: append new members, and revoke members instead of removing them.
     pub members: Vec<Member>,
-    /// Overrides the computed sample size. The number of active members gives full quorums.
+    /// Overrides the computed sample size. The number of voters gives full quorums.
     pub sample_size: Option<u16>,
     federation: FederationId,
     version: u16,
@@ -65,10 +65,10 @@ impl RosterDraft {
         }
     }
 
-    /// Validates the draft and returns it with no signature. It may have no active member yet, unlike a roster that
+    /// Validates the draft and returns it with no signature. It may have no voter yet, unlike a roster that
     /// passes [`Roster::validate`].
     pub fn build(self) -> Result<SignedRoster, RosterError> {
-        let member_count = self.members.iter().filter(|member| !member.is_revoked).count().max(1);
+        let member_count = self.members.iter().filter(|member| member.is_active_voter()).count().max(1);
         let thresholds = match self.sample_size {
             Some(sample_size) => params::compute_thresholds_for_sample(member_count, sample_size),
             None => params::compute_thresholds(member_count),

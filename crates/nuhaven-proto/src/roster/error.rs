@@ -61,6 +61,8 @@ pub enum RosterError {
         "no member accepts this node's key, so it cannot spread roster version {version}; apply it at another member"
     )]
     UnknownToPeers { version: u16 },
+    #[error("every active member is an observer; give at least one the role voter")]
+    NoVoter,
     #[error("unsafe roster for {member_count} active members: {reason}")]
     Unsafe { member_count: usize, reason: String },
     #[error("roster version {version} has a signature that is invalid, repeated or not from an authority key")]

@@ -9,6 +9,7 @@ mod log;
 mod member_encoding;
 mod member_list;
 mod reservations;
+mod roles;
 mod server;
 mod signed;
 mod step;
@@ -34,6 +35,7 @@ pub use history::RosterHistory;
 pub use log::RosterLog;
 pub use member_list::MemberList;
 pub use reservations::Reservations;
+pub use roles::{Role, RoleWeights};
 pub use signed::{MAX_MANIFEST_SIZE, MAX_ROSTER_SIZE, Manifest, SignedRoster};
 pub use sync::{RosterFork, RosterPacket, RosterSync};
 pub use validate::{MAX_ADDRESS_COUNT, MAX_BURST_MESSAGES, MAX_MEMBER_COUNT, MAX_NAME_SIZE};
@@ -85,14 +87,6 @@ pub struct Authority {
     pub keys: Vec<AuthorityPublicKey>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Role {
-    #[default]
-    Voter,
-    /// Publishes and receives, but is in no sample, quorum or stripe.
-    Observer,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     pub name: String,
@@ -139,7 +133,7 @@ impl Roster {
 
     /// Computes the parameters anew, in time linear in the member count.
     pub fn get_follower_parameters(&self) -> FollowerParameters {
-        let model = FaultModel::with_defaults(self.active_ids().count().clamp(1, MAX_MEMBER_COUNT));
+        let model = FaultModel::with_defaults(self.voter_ids().count().clamp(1, MAX_MEMBER_COUNT));
         model.expect("node_count is within its range").compute_follower_parameters(self.thresholds)
     }
 

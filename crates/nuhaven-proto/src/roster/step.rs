@@ -7,12 +7,13 @@ use crate::params::{self, FaultModel, ParamsError, Thresholds};
 use crate::types::MemberId;
 
 impl Roster {
-    /// Checks that added members can learn the history, which they accept only from enough delivery reports.
+    /// Checks that added voters can learn the history, which they accept only from enough delivery reports. An observer
+    /// that becomes a voter counts as added.
     /// `is_holder` says whether a member of `previous` holds that history.
     pub fn check_growth(&self, previous: &Self, is_holder: impl Fn(MemberId) -> bool) -> Result<(), RosterError> {
-        let continuing: Vec<_> = self.active_ids().filter(|&id| previous.get_active(id).is_some()).collect();
+        let continuing: Vec<_> = self.voter_ids().filter(|&id| previous.get_voter(id).is_some()).collect();
         let (member_count, holder_count) =
-            (self.active_ids().count(), continuing.iter().filter(|&&id| is_holder(id)).count());
+            (self.voter_ids().count(), continuing.iter().filter(|&&id| is_holder(id)).count());
         let is_allowed = |member_count, thresholds| {
             count_required_holders(member_count, thresholds).is_ok_and(|required_count| required_count <= holder_count)
         };
@@ -75,7 +76,7 @@ impl RosterHistory {
     }
 
     fn is_founder(&self, member: MemberId) -> bool {
-        self.get(1).is_some_and(|first| first.get_active(member).is_some())
+        self.get(1).is_some_and(|first| first.get_voter(member).is_some())
     }
 }
 

@@ -24,8 +24,8 @@ impl Roster {
         self.authority.validate()?;
         self.budget.validate()?;
         self.validate_members()?;
-        let member_count = self.active_ids().count();
-        check_range("active member_count", member_count as u64, 1, MAX_MEMBER_COUNT as u64)?;
+        check_range("active member_count", self.active_ids().count() as u64, 1, MAX_MEMBER_COUNT as u64)?;
+        let member_count = Some(self.voter_ids().count()).filter(|&count| count > 0).ok_or(RosterError::NoVoter)?;
         params::check_thresholds(member_count, self.thresholds)
             .map_err(|error| RosterError::Unsafe { member_count, reason: error.to_string() })
     }

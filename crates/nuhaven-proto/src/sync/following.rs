@@ -34,6 +34,8 @@ pub struct Progress {
 }
 
 pub struct Following {
+    /// An observer always follows.
+    pub is_observer: bool,
     is_following: bool,
     /// Values of [`Progress::reported_count`] above the delivered count, and when each may have been reached.
     samples: VecDeque<(Duration, u64)>,
@@ -56,6 +58,7 @@ impl Following {
     /// A process follows until it knows its backlog.
     pub fn new(now: Duration) -> Self {
         Self {
+            is_observer: false,
             is_following: true,
             samples: VecDeque::new(),
             updated_at: now,
@@ -77,7 +80,8 @@ impl Following {
 
     /// Returns whether this node's CPU, disk or link has no spare capacity, which in a slow network holds for voters too.
     pub fn is_overloaded(&self, sync_delay: Duration) -> bool {
-        self.is_following || self.transit_delay.0.max(sync_delay) >= CAUGHT_UP_LAG
+        let is_behind = if self.is_observer { self.get_lag(self.updated_at) > MIN_LAG } else { self.is_following };
+        is_behind || self.transit_delay.0.max(sync_delay) >= CAUGHT_UP_LAG
     }
 
     /// Returns the median time from arrival to decision, or zero if this node has decided nothing lately.
@@ -137,7 +141,9 @@ impl Following {
         let lag = if is_backlog_large { self.get_lag(now) } else { Duration::ZERO };
         let (transit_delay, since) = self.transit_delay;
         let lag = lag + if now >= since + TRANSIT_DELAY_TIME { transit_delay } else { Duration::ZERO };
-        if self.is_following {
+        if self.is_observer {
+            self.is_following = true;
+        } else if self.is_following {
             if may_vote && (self.has_frontier_stopped || (lag < CAUGHT_UP_LAG && now >= self.deadline)) {
                 (self.is_following, self.deadline) = (false, now + BACKOFF_RESET_TIME);
             }

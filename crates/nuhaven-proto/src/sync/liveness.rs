@@ -17,6 +17,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// quarter of the voters spreads to all of them.
 const PROBES_PER_CHANGE: usize = 4;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Half of the shortest common lifetime of an idle UDP mapping in a NAT.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const MIN_UNANSWERED_PROBES: u8 = 3;
 const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 
@@ -200,6 +202,17 @@ impl Liveness {
 
     pub fn request_probes(&mut self, members: impl IntoIterator<Item = MemberId>) {
         self.requested.extend(members);
+    }
+
+    /// Keeps open the mappings through which the committee's reports reach an observer behind a NAT.
+    pub fn request_keepalives(&mut self, now: Duration, samples: &Samples) {
+        let committee = samples.voters().iter().take_while(|voter| voter.is_in_committee).map(|voter| voter.member);
+        self.requested.extend(committee.filter(|&member| now >= self.peers[member].probed_at + KEEPALIVE_INTERVAL));
+    }
+
+    /// Nobody probes an observer, so its own packets must show that it is online.
+    pub fn has_recent_keepalive(&self, now: Duration, observer: MemberId) -> bool {
+        self.peers[observer].packet_at.is_some_and(|packet_at| now < packet_at + 2 * KEEPALIVE_INTERVAL)
     }
 
     pub fn has_requests(&self) -> bool {

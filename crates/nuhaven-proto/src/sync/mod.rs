@@ -35,6 +35,8 @@ pub enum Mode {
     Voting,
     /// Sends and counts no vote frames, and decides from its committee's delivery reports.
     Following,
+    /// The permanent mode of an observer. It decides as a follower does, and pulls every message.
+    Observing,
     /// Too few voters answer. It still votes, and signs into its outbox.
     Disconnected,
 }

@@ -65,6 +65,10 @@ impl Recovery {
         !self.pending_targets.is_empty()
     }
 
+    pub fn awaits_quorum(&self) -> bool {
+        self.targets.is_none()
+    }
+
     /// Advances phases 1 and 2. `is_pending` says whether a target must still be waited for.
     pub fn update_targets(
         &mut self,

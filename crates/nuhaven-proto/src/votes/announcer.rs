@@ -260,7 +260,35 @@ impl Announcer {
         is_voting: bool,
         transmits: &mut Vec<Transmit>,
     ) {
-        let announcements = announcements.into_inner();
+        self.send_durable_frames(now, announcements.into_inner(), is_voting, transmits);
+    }
+
+    /// Sends as one frame the reports that `source` has sent after its frame `copied_number`, and advances that number.
+    pub(super) fn copy_reports(
+        &mut self,
+        now: Duration,
+        source: &Self,
+        copied_number: &mut u64,
+        transmits: &mut Vec<Transmit>,
+    ) {
+        let reports = &source.streams[StreamKind::Reports as usize];
+        let since_number = std::mem::replace(copied_number, reports.position.number);
+        self.delivered_count = source.delivered_count;
+        if since_number < reports.position.number {
+            let entries = reports.entries.values().flatten().filter(|entry| entry.frame_number > since_number);
+            let to_announcement =
+                |entry: &Entry| Announcement { chain: entry.chain, delivered: entry.branch, ..Default::default() };
+            self.send_durable_frames(now, entries.map(to_announcement).collect(), false, transmits);
+        }
+    }
+
+    fn send_durable_frames(
+        &mut self,
+        now: Duration,
+        announcements: Vec<Announcement>,
+        is_voting: bool,
+        transmits: &mut Vec<Transmit>,
+    ) {
         (self.last_byte_count, self.last_element_count) = (0, announcements.len());
         for stream in &mut self.streams {
             let (kind, mut draft) = (stream.position.kind, Draft::default());

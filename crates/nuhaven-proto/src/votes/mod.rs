@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `announcement` | The votes in one chain |
 //! | `announcer` | Encodes this node's durable votes as frames for its subscribers |
+//! | `observer_feed` | Passes this node's delivery reports on to observers, at a bounded rate |
 //! | `subscriptions` | Keeps each voter's frames in sequence, and requests what is lost |
 //! | `tips`, `tip_table` | Resolves the steps of a frame to slots |
 //! | `binder` | Binds a voter's indexes to message ids, and bounds the memory of unbound votes |
@@ -15,6 +16,7 @@ mod announcer;
 mod ballot;
 mod binder;
 mod claims;
+mod observer_feed;
 mod step_cache;
 mod subscriptions;
 #[cfg(test)]
@@ -28,4 +30,5 @@ pub use announcer::Announcer;
 pub use ballot::Ballot;
 pub use binder::{Binder, BoundBallot, BoundVotes, Located, VersionTable};
 pub use claims::Claim;
+pub use observer_feed::ObserverFeed;
 pub use subscriptions::{FrameResult, Subscriptions};

@@ -68,8 +68,10 @@ struct Subscription {
 pub struct Subscriptions {
     secret: [u8; 32],
     tag_size: TagSize,
-    /// [`StreamKind::Reports`] applies to the committee alone.
+    /// [`StreamKind::Reports`] applies to the committee alone, unless `needs_whole_sample` is set.
     kind: StreamKind,
+    /// Set while an observer, which gets no votes, awaits the quorum for its recovery.
+    pub needs_whole_sample: bool,
     /// Indexed by [`Voter::number`].
     subscriptions: Vec<Subscription>,
     tips: Tips,
@@ -81,7 +83,16 @@ impl Subscriptions {
     pub fn new(sample_secret: [u8; 32], tag_size: TagSize) -> Self {
         let (subscriptions, tips, frame, bucket) = Default::default();
         let secret = blake3::derive_key("nuhaven 2 tag seeds", &sample_secret);
-        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, tips, frame, bucket }
+        Self {
+            secret,
+            tag_size,
+            kind: StreamKind::Reports,
+            needs_whole_sample: false,
+            subscriptions,
+            tips,
+            frame,
+            bucket,
+        }
     }
 
     pub fn set_kind(&mut self, kind: StreamKind) {
@@ -114,7 +125,7 @@ impl Subscriptions {
     }
 
     fn is_expected(&self, voter: Voter) -> bool {
-        self.kind == StreamKind::Votes || voter.is_in_committee
+        self.kind == StreamKind::Votes || self.needs_whole_sample || voter.is_in_committee
     }
 
     /// The seed survives a restart, so a delayed request of an earlier process changes no tag.
@@ -194,8 +205,8 @@ impl Subscriptions {
             (Rate::new(per_second, per_second * burst_time.as_secs_f64()), self.kind, Vec::new());
         let has_base =
             |subscription: &Subscription| subscription.position.kind == kind && subscription.position.number > 0;
-        let expected = voters.iter().rev().filter(|voter| kind == StreamKind::Votes || voter.is_in_committee);
-        let due = expected.filter_map(|&voter| {
+        let due = voters.iter().rev().filter_map(|&voter| {
+            self.is_expected(voter).then_some(())?;
             if std::mem::take(&mut self.get_subscription(voter).has_malformed_frame) {
                 self.restart_stream(voter);
             }

@@ -4,13 +4,20 @@ use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Result, ensure};
-use nuhaven_proto::roster::Member;
+use nuhaven_proto::roster::{Member, Role};
 
-/// Refuses an address that names no single host, or that is listed twice, unless `old_members` has the same fault.
+/// Refuses a voter without an address, and an address that names no single host or is listed twice, unless `old_members` has
+/// the same fault.
 pub fn check_new_addresses(old_members: &[Member], members: &[Member]) -> Result<()> {
     let mut owners = HashMap::new();
-    for (id, Member { name, addresses, .. }) in members.iter().enumerate().filter(|(_, member)| !member.is_revoked) {
+    for (id, Member { name, role, addresses, .. }) in
+        members.iter().enumerate().filter(|(_, member)| !member.is_revoked)
+    {
         let is_old = old_members.get(id).is_some_and(|old| !old.is_revoked && old.addresses == *addresses);
+        ensure!(
+            !addresses.is_empty() || *role == Role::Observer || (is_old && old_members[id].role == *role),
+            "voter {name:?} has no address; give it one with --address, or make it an observer with --role observer"
+        );
         for address in addresses {
             let ip = address.parse().ok().map(|address: SocketAddr| address.ip().to_canonical());
             ensure!(

@@ -43,11 +43,13 @@ pub fn summarize_changes(changes: &[Change]) -> String {
     for change in changes_of_members {
         let title = match (change.field, &change.old, change.new.as_str()) {
             ("addresses", None, _) => "New members",
+            ("role", None, "observer") => "New members that are observers",
             ("quota", None, quota) if quota != "default" => "New members without the default quota",
             ("reserved_rate", None, rate) if rate != "none" => "New members with a reserved rate",
             (_, None, _) => continue,
             ("state", _, "revoked") => "Revoked members",
             ("state", ..) => "Reinstated members",
+            ("role", ..) => "Changed roles",
             ("addresses", ..) => "Changed addresses",
             ("quota", ..) => "Changed quotas",
             ("reserved_rate", ..) => "Changed reserved rates",

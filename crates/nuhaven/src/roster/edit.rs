@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nuhaven_proto::keys::{AuthorityPublicKey, KeyError, PublicKeys};
-use nuhaven_proto::roster::{Authority, Budget, Member, Quota, RosterDraft, SignedRoster};
+use nuhaven_proto::roster::{Authority, Budget, Member, Quota, Role, RosterDraft, SignedRoster};
 use nuhaven_proto::types::FederationId;
 use nuhaven_proto::version::{MAX_WIRE_VERSION, MIN_WIRE_VERSION};
 use unicode_normalization::UnicodeNormalization;
@@ -31,17 +31,20 @@ pub enum Command {
         member: MemberArguments,
         #[command(flatten)]
         key: KeyArguments,
-        /// UDP address of the member's node. May be repeated.
-        #[arg(long, value_name = "HOST:PORT", required = true)]
+        /// UDP address of the member's node. May be repeated. An observer needs none.
+        #[arg(long, value_name = "HOST:PORT")]
         address: Vec<String>,
+        /// An observer publishes and receives, but counts in no quorum, relays nothing and works behind a NAT.
+        #[arg(long, value_name = "voter|observer", value_parser = parse_role, default_value = "voter")]
+        role: Role,
         #[command(flatten)]
         quota: QuotaArguments,
     },
-    /// Add members, and update addresses, quotas and reserved rates, from a CSV file with the columns name, public_key and address.
+    /// Add members, and update roles, addresses, quotas and reserved rates, from a CSV file with the columns name, public_key and address.
     Import {
         /// The roster file.
         file: PathBuf,
-        /// Optional columns: quota, messages_per_second, bytes_per_second, burst_messages, burst_bytes,
+        /// Optional columns: role, quota, messages_per_second, bytes_per_second, burst_messages, burst_bytes,
         /// reserved_bytes_per_second.
         csv_file: PathBuf,
     },
@@ -54,13 +57,19 @@ pub enum Command {
         #[command(flatten)]
         key: KeyArguments,
     },
-    /// Change a member's addresses, quota or reserved rate.
+    /// Change a member's role, addresses, quota or reserved rate.
     Update {
         #[command(flatten)]
         member: MemberArguments,
         /// Replaces all addresses. May be repeated.
         #[arg(long, value_name = "HOST:PORT")]
         address: Vec<String>,
+        /// Removes all addresses of an observer.
+        #[arg(long, conflicts_with = "address")]
+        no_address: bool,
+        /// For the quorums, a change of the role is the same as adding or revoking a voter.
+        #[arg(long, value_name = "voter|observer", value_parser = parse_role)]
+        role: Option<Role>,
         #[command(flatten)]
         quota: QuotaArguments,
     },
@@ -191,8 +200,9 @@ pub fn run(command: Command, json: bool) -> Result<()> {
             file::write_roster(&file, &roster, IfExists::Fail)?;
             show::print_summary(&roster, json)
         }
-        Command::Add { member, key, address, quota } => edit_roster(&member.file, json, |draft| {
-            let mut member = Member::new(normalize_name(&member.name), key.public_key, address, Quota::DEFAULT);
+        Command::Add { member, key, address, role, quota } => edit_roster(&member.file, json, |draft| {
+            let mut member =
+                Member { role, ..Member::new(normalize_name(&member.name), key.public_key, address, Quota::DEFAULT) };
             quota.apply_to(&mut member);
             draft.members.push(member);
             Ok(())
@@ -213,9 +223,10 @@ pub fn run(command: Command, json: bool) -> Result<()> {
             (member.keys, member.is_revoked) = (key.public_key, false);
             Ok(())
         }),
-        Command::Update { member, address, quota } => edit_member(&member, json, |member| {
+        Command::Update { member, address, no_address, role, quota } => edit_member(&member, json, |member| {
             quota.apply_to(member);
-            if !address.is_empty() {
+            member.role = role.unwrap_or(member.role);
+            if no_address || !address.is_empty() {
                 member.addresses = address;
             }
             Ok(())
@@ -289,6 +300,14 @@ fn edit_roster(path: &Path, json: bool, edit: impl FnOnce(&mut RosterDraft) -> R
 /// Composes accents and collapses white space, so that names that display identically are equal.
 pub fn normalize_name(name: &str) -> String {
     name.split_whitespace().collect::<Vec<_>>().join(" ").nfc().collect()
+}
+
+/// Ignores case.
+pub fn parse_role(text: &str) -> Result<Role> {
+    match [Role::Voter, Role::Observer].into_iter().find(|role| role.as_str().eq_ignore_ascii_case(text)) {
+        Some(role) => Ok(role),
+        None => bail!("role {text:?} is not `voter` or `observer`"),
+    }
 }
 
 /// Parses `argument` as a public key, or else as the path of a file that contains one.

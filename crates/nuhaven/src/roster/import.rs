@@ -5,9 +5,9 @@ use std::{collections::HashMap, path::Path, str::FromStr};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
 use csv::StringRecord;
-use nuhaven_proto::roster::{Member, Quota};
+use nuhaven_proto::roster::{Member, Quota, Role};
 
-use super::edit::{QuotaArguments, QuotaPreset, normalize_name};
+use super::edit::{QuotaArguments, QuotaPreset, normalize_name, parse_role};
 use crate::output::print_diagnostic;
 
 const DELIMITERS: &[u8] = b",;\t|";
@@ -18,6 +18,7 @@ enum Column {
     Name,
     PublicKey,
     Address,
+    Role,
     Quota,
     MessagesPerSecond,
     BytesPerSecond,
@@ -26,8 +27,8 @@ enum Column {
     ReservedBytesPerSecond,
 }
 
-/// Adds the new members of the CSV file, and updates the addresses, quotas and reserved rates of the others. It never changes an
-/// existing member's key or state, so a spreadsheet that predates a rotation or revocation cannot undo it.
+/// Adds the new members of the CSV file, and updates the roles, addresses, quotas and reserved rates of the others. It never
+/// changes an existing member's key or state, so a spreadsheet that predates a rotation or revocation cannot undo it.
 pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
     let text = nuhaven_node::files::read_text(path).context("expected a sheet that is saved as \"CSV UTF-8\"")?;
     // The CSV reader's line numbers count only line feeds, and omit the empty lines before a record.
@@ -39,7 +40,8 @@ pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
     let (mut earlier_rows, mut warnings) = (HashMap::new(), Vec::new());
     let mut add_row = |row: &StringRecord| {
         check_quotes(row)?;
-        let (member, quota) = header.parse_member(row)?;
+        let get_role = |name: &str| names.get(&name.to_lowercase()).map(|&id: &usize| members[id].role);
+        let (member, quota) = header.parse_member(row, get_role)?;
         let (name, lowercase_name) = (&member.name, member.name.to_lowercase());
         let earlier = earlier_rows.entry(lowercase_name.clone()).or_insert_with(|| member.clone());
         ensure!(*earlier == member, "member {name:?} already exists in an earlier row, with other values");
@@ -62,7 +64,7 @@ pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
                         "{name:?} keeps its key, which differs from its row; `roster rotate` changes it"
                     ));
                 }
-                existing.addresses = member.addresses;
+                (existing.role, existing.addresses) = (member.role, member.addresses);
                 quota.apply_to(existing);
             }
         }
@@ -99,7 +101,7 @@ fn find_header(text: &str) -> Result<(Header, Vec<StringRecord>)> {
         if let Some(header) = rows.iter().cloned().find_map(Header::from_titles) {
             check_quotes(&header.titles).context("in the header")?;
             header.check_columns()?;
-            rows.retain(|row| get_line_number(row) > get_line_number(&header.titles) || !is_title_row(row));
+            rows.retain(|row| get_line_number(row) >= get_line_number(&header.titles) || !is_title_row(row));
             return Ok((header, rows));
         }
     }
@@ -148,8 +150,12 @@ struct Header {
 impl Header {
     fn from_titles(titles: StringRecord) -> Option<Self> {
         let columns: Vec<_> = titles.iter().map(identify_column).collect();
-        let required = [Column::Name, Column::PublicKey, Column::Address];
-        required.iter().all(|column| columns.contains(&Some(*column))).then_some(Self { titles, columns })
+        let has_column = |column| columns.contains(&Some(column));
+        // A sheet of observers needs no addresses.
+        (has_column(Column::Name)
+            && has_column(Column::PublicKey)
+            && (has_column(Column::Address) || has_column(Column::Role)))
+        .then_some(Self { titles, columns })
     }
 
     fn check_columns(&self) -> Result<()> {
@@ -163,8 +169,13 @@ impl Header {
         Ok(())
     }
 
-    /// Returns the member, and the quota values that the row states explicitly.
-    fn parse_member(&self, row: &StringRecord) -> Result<(Member, QuotaArguments)> {
+    /// Returns the member, and the quota values that the row states explicitly. `get_role` returns the role of an existing
+    /// member, which an empty cell keeps.
+    fn parse_member(
+        &self,
+        row: &StringRecord,
+        get_role: impl Fn(&str) -> Option<Role>,
+    ) -> Result<(Member, QuotaArguments)> {
         ensure!(
             row.iter().skip(self.columns.len()).all(str::is_empty),
             "the row has {} cells and the header has {}; quote any cell that contains the delimiter",
@@ -180,7 +191,12 @@ impl Header {
         let keys = keys.parse().with_context(|| format!("public_key of {name:?}"))?;
         let addresses = get_cell(Column::Address).unwrap_or_default().replace([',', ';'], " ");
         let addresses: Vec<_> = addresses.split_whitespace().map(str::to_owned).collect();
-        ensure!(!addresses.is_empty(), "address of {name:?} is empty");
+        let role = get_cell(Column::Role).map(parse_role).transpose()?;
+        let role = role.or_else(|| get_role(&normalize_name(name))).unwrap_or_default();
+        ensure!(
+            !addresses.is_empty() || role == Role::Observer,
+            "address of {name:?} is empty, and its role is not `observer`"
+        );
         let parse_preset =
             |cell| QuotaPreset::from_str(cell, true).map_err(|_| anyhow!("quota {cell:?} is not `default` or `hub`"));
         let quota = QuotaArguments {
@@ -191,7 +207,7 @@ impl Header {
             burst_bytes: get_cell(Column::BurstBytes).map(parse_integer).transpose()?,
             reserved_bytes_per_second: get_cell(Column::ReservedBytesPerSecond).map(parse_integer).transpose()?,
         };
-        let mut member = Member::new(normalize_name(name), keys, addresses, Quota::DEFAULT);
+        let mut member = Member { role, ..Member::new(normalize_name(name), keys, addresses, Quota::DEFAULT) };
         quota.apply_to(&mut member);
         member.validate()?;
         Ok((member, quota))
@@ -204,6 +220,7 @@ fn identify_column(title: &str) -> Option<Column> {
         "name" => Some(Column::Name),
         "publickey" => Some(Column::PublicKey),
         "address" | "addresses" => Some(Column::Address),
+        "role" => Some(Column::Role),
         "quota" => Some(Column::Quota),
         "messagespersecond" => Some(Column::MessagesPerSecond),
         "bytespersecond" => Some(Column::BytesPerSecond),

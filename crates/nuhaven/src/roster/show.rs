@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use nuhaven_proto::params::Thresholds;
-use nuhaven_proto::roster::{Authority, Member, Quota, Reservations, Roster, RosterError, SignedRoster};
+use nuhaven_proto::roster::{Authority, Member, Quota, Reservations, RoleWeights, Roster, RosterError, SignedRoster};
 use serde_json::{Value, json};
 
 use crate::output::{format_table, print_json, print_text};
@@ -12,7 +12,14 @@ pub fn print_summary(signed: &SignedRoster, json: bool) -> Result<()> {
         return print_json(&create_summary(signed));
     }
     let (version, active_count) = (signed.roster().version, signed.roster().active_ids().count());
-    print_text(&format!("Roster version {version}: {}. Active members: {active_count}.", describe_state(signed).1))
+    let observers = match RoleWeights::new(signed.roster()).observer_count {
+        0 => String::new(),
+        count => format!(" Observers among them: {count}."),
+    };
+    print_text(&format!(
+        "Roster version {version}: {}. Active members: {active_count}.{observers}",
+        describe_state(signed).1
+    ))
 }
 
 pub fn print_roster(signed: &SignedRoster, json: bool) -> Result<()> {
@@ -22,6 +29,7 @@ pub fn print_roster(signed: &SignedRoster, json: bool) -> Result<()> {
             json!({
                 "member_id": id,
                 "name": member.name,
+                "role": member.role.as_str(),
                 "public_key": member.keys.to_string(),
                 "addresses": member.addresses,
                 "quota": member.quota,
@@ -43,12 +51,12 @@ pub fn print_roster(signed: &SignedRoster, json: bool) -> Result<()> {
     let reserved = format!("{} bytes/s are stated for active members", reservations.stated_rate);
     let signers = signed.signers().map(|key| ("signer", key.to_string()));
     let fields = identity.into_iter().chain(describe_settings(roster)).chain([("reserved", reserved)]).chain(signers);
-    let titles = ["ID", "NAME", "STATE", "ADDRESSES", "QUOTA", "RESERVED", "PUBLIC KEY"].map(str::to_owned);
+    let titles = ["ID", "NAME", "STATE", "ROLE", "ADDRESSES", "QUOTA", "RESERVED", "PUBLIC KEY"].map(str::to_owned);
     let members = roster.members.iter().enumerate().map(|(id, member)| {
-        let [state, addresses, quota, stated_rate, public_key] = describe_member(member).map(|(_, value)| value);
+        let [state, role, addresses, quota, stated_rate, public_key] = describe_member(member).map(|(_, value)| value);
         let derived_rate = || format!("{} bytes/s (derived)", reservations.get_rate(member));
         let reserved_rate = member.reserved_bytes_per_second.map_or_else(derived_rate, |_| stated_rate);
-        [id.to_string(), member.name.clone(), state, addresses, quota, reserved_rate, public_key]
+        [id.to_string(), member.name.clone(), state, role, addresses, quota, reserved_rate, public_key]
     });
     let fields = format_table(fields.map(|(label, value)| [label.to_owned(), value]));
     print_text(&format!("{fields}\n\n{}", format_table([titles].into_iter().chain(members))))
@@ -71,6 +79,7 @@ pub fn create_summary(signed: &SignedRoster) -> Value {
         "budget": roster.budget,
         "min_wire_version": roster.min_wire_version,
         "active_member_count": roster.active_ids().count(),
+        "voter_count": roster.voter_ids().count(),
     })
 }
 
@@ -91,8 +100,8 @@ pub fn describe_settings(roster: &Roster) -> [(&'static str, String); 4] {
 }
 
 /// Returns all fields except the name.
-pub fn describe_member(member: &Member) -> [(&'static str, String); 5] {
-    let Member { name: _, role: _, keys, addresses, quota, reserved_bytes_per_second, is_revoked } = member;
+pub fn describe_member(member: &Member) -> [(&'static str, String); 6] {
+    let Member { name: _, role, keys, addresses, quota, reserved_bytes_per_second, is_revoked } = member;
     let quota = match *quota {
         Quota::DEFAULT => "default".to_owned(),
         Quota::HUB => "hub".to_owned(),
@@ -103,6 +112,7 @@ pub fn describe_member(member: &Member) -> [(&'static str, String); 5] {
     };
     [
         ("state", if *is_revoked { "revoked" } else { "active" }.to_owned()),
+        ("role", role.as_str().to_owned()),
         ("addresses", addresses.join(" ")),
         ("quota", quota),
         ("reserved_rate", reserved_bytes_per_second.map_or("none".to_owned(), |rate| format!("{rate} bytes/s"))),

@@ -19,6 +19,7 @@ mod gaps;
 mod incomplete_responses;
 mod key_horizon;
 mod lifecycle;
+mod observers;
 mod outbox;
 mod outputs;
 mod peers;

@@ -2,6 +2,7 @@ mod forks;
 mod format_3;
 mod log;
 mod reservations;
+mod roles;
 mod steps;
 mod sync;
 mod wire_version;
