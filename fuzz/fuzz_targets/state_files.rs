@@ -35,7 +35,8 @@ fn append_updates(file_system: &MemoryFileSystem, incarnation: u32) {
         writer.append(Record::Message(&message));
         writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
     }
-    let _ = state.read_entries(&state.select_entries(&Filter::default(), 0).unwrap().entries, &Filter::default());
+    let _ =
+        state.read_entries(&state.select_entries(&Filter::default(), 0, false).unwrap().entries, &Filter::default());
     writer.start_sync();
     flusher.flush_batches().unwrap();
     state.sync_files().unwrap();
