@@ -1,5 +1,6 @@
 //! The exact thresholds and binding rules of one engine in a roster of 3,000 members. The test plays all its voters.
 
+mod false_units;
 mod full_transport;
 mod hostile_voters;
 mod memory;
@@ -34,6 +35,15 @@ fn follower_requires_the_committee_threshold_and_the_tag_margin() {
 #[test]
 fn reports_from_outside_the_committee_require_the_feedback_threshold() {
     assert_required_count(Node::start_voting(), DELIVERED, COMMITTEE_SIZE, FEEDBACK_THRESHOLD + TAG_MARGIN);
+}
+
+#[test]
+fn explicit_reports_from_outside_the_committee_require_the_feedback_threshold() {
+    let (mut node, message) = Node::start_voting();
+    let frame = Frame { explicit: vec![(message.header().reference(), Votes::DELIVERED)], ..Frame::default() };
+    let last_rank = COMMITTEE_SIZE + FEEDBACK_THRESHOLD + TAG_MARGIN - 1;
+    assert_eq!(node.send_frame(COMMITTEE_SIZE..last_rank, &frame, &message), 0);
+    assert_eq!(node.send_frame([last_rank], &frame, &message), 1);
 }
 
 #[test]

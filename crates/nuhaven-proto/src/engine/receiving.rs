@@ -93,8 +93,13 @@ impl Engine {
         };
         let admission =
             if is_accepted { self.broadcast.check_admission(reference, signing_key) } else { Admission::Refused };
-        // A liar could otherwise hide by pushing one message of the unit. A sender can spoil only its own unit this way.
-        if admission == Admission::Known && class == Class::Pull && peer == reference.slot.sender {
+        // A liar could otherwise hide by pushing one message of the unit. The unit's descriptor covers the signature, but
+        // with a false payload, its sender could make the repair shards of honest partners look false.
+        if admission == Admission::Known
+            && class == Class::Pull
+            && peer == reference.slot.sender
+            && self.payloads.verify_payload(&message)
+        {
             self.ban_liars(&message);
         }
         let should_verify = match admission {

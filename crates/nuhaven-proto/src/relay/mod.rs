@@ -17,6 +17,8 @@ pub mod code;
 mod contributions;
 mod injector;
 mod partners;
+#[cfg(test)]
+mod retry_tests;
 pub mod topology;
 pub mod unit;
 
@@ -98,8 +100,9 @@ pub struct Relay {
     /// The members that state that they relay nothing.
     leaves: MemberTable<bool>,
     direct_bucket: Bucket,
-    /// The position in the topology's members at which the last push has ended.
-    push_position: usize,
+    /// The position in the topology's members at which the last push has ended. The retries of the oldest message have the
+    /// second one, so that other pushes do not make them skip members.
+    push_positions: [usize; 2],
     pause_timer: Timer,
     has_new_items: bool,
     /// A node that has fallen behind relays nothing.
@@ -131,7 +134,7 @@ impl Relay {
             topology,
             leaves: MemberTable::default(),
             direct_bucket: Bucket::default(),
-            push_position: 0,
+            push_positions: [0; 2],
             pause_timer: Timer::default(),
             has_new_items: false,
             is_behind: false,
@@ -438,7 +441,7 @@ impl Relay {
         let own_stripe = roster.get_active(self.member_id).map(|_| self.topology.get_stripe(self.member_id))?;
         let is_direct = self.data_shard_count < MIN_DATA_SHARD_COUNT || self.try_charge_direct_push(now, size);
         if is_direct || has_failed {
-            self.push_messages(messages, (room / size).max(MAX_STRIPE_COUNT), transmits);
+            self.push_messages(messages, (room / size).max(MAX_STRIPE_COUNT), has_failed, transmits);
         }
         // No shard returns to an observer either.
         if is_direct || own_stripe.is_none() {
@@ -475,18 +478,23 @@ impl Relay {
     }
 
     /// Pushes `messages` whole to the next `max_count` members.
-    fn push_messages(&mut self, messages: &[Message], max_count: usize, transmits: &mut Vec<Transmit>) {
-        let members = self.topology.members();
+    fn push_messages(
+        &mut self,
+        messages: &[Message],
+        max_count: usize,
+        has_failed: bool,
+        transmits: &mut Vec<Transmit>,
+    ) {
+        let (members, position) = (self.topology.members(), &mut self.push_positions[usize::from(has_failed)]);
         let count = max_count.min(members.len());
-        for &peer in members.iter().cycle().skip(self.push_position).take(count).filter(|&&peer| peer != self.member_id)
-        {
+        for &peer in members.iter().cycle().skip(*position).take(count).filter(|&&peer| peer != self.member_id) {
             transmits.extend(messages.iter().map(|message| Transmit {
                 peer,
                 class: Class::Push,
                 bytes: message.bytes().clone(),
             }));
         }
-        self.push_position = (self.push_position + count) % members.len();
+        *position = (*position + count) % members.len();
     }
 
     pub fn record_leaf(&mut self, member: MemberId, is_leaf: bool) {
