@@ -49,5 +49,8 @@ Simulated for 24 s against eb39fb9, once each. 30 honest nodes at 2,000 messages
 **Wrong guesses.** We first halved the pool of unknown ids for good. Its test showed that honest voters then lose 57 of 150 ids beside hostile ones, so it now shrinks with the claims.
 We also took the endpoint's 131 MB for live data. Without huge pages and the purge delay it adds 92.
 
+**After the current state.** Its index raised the sum to 658 MB. Each sender's array of 168-byte entries doubled, so 600 senders could leave half of theirs unused. It now grows by an eighth, which gains 25 MB by calculation.
+The other rows alone sum to 516 MB, so no change of that index reaches 512. The next candidates are its subjects (36 MB, but filters scan them) and the transport's send buffers (67 MB). Neither was tried.
+
 **Open.** The [sum](../docs/bounds.md#memory) has no room for a stalled disk or a catch-up at the same time. Undecided messages with a ready vote accumulate over roster versions. Only keeping them on disk, in the engine and the store, would bound that.
 Latency beside full windows was not measured, nor the CPU time of the additional compactions.

@@ -8,6 +8,9 @@ use slab::Slab;
 
 use super::table::IndexEntry;
 
+/// The array grows by this fraction. If it doubled, every sender could leave half of its array unused.
+const GROWTH_DIVISOR: usize = 8;
+
 #[derive(Default)]
 pub struct Entries {
     indexes: BTreeMap<Seq, u32>,
@@ -21,6 +24,9 @@ impl Entries {
 
     /// No entry may have its `seq` yet.
     pub fn insert(&mut self, entry: IndexEntry) {
+        if self.slab.len() == self.slab.capacity() {
+            self.slab.reserve_exact(self.slab.len() / GROWTH_DIVISOR + 1);
+        }
         self.indexes.insert(entry.seq, self.slab.insert(entry) as u32);
     }
 
@@ -35,5 +41,20 @@ impl Entries {
 
     pub fn iter_unordered(&self) -> impl Iterator<Item = &IndexEntry> {
         self.slab.iter().map(|(_, entry)| entry)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn array_takes_at_most_190_bytes_per_entry() {
+        let (mut entries, entry) = (Entries::default(), postcard::from_bytes::<IndexEntry>(&[0; 128]).unwrap());
+        for count in 1..=2000 {
+            entries.insert(IndexEntry { seq: Seq(count as u64), ..entry.clone() });
+            let byte_count = entries.slab.capacity() * size_of::<IndexEntry>();
+            assert!(byte_count <= 190 * count, "byte_count {byte_count} for {count} entries");
+        }
     }
 }
