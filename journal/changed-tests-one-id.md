@@ -71,8 +71,12 @@ A second, model-labelled reading of the later changes:
 | Console, "loads skipped messages after the row below them is pruned" | 8 MiB instead of 4, and a precondition | As strict. The row must outlast the 500 messages. |
 | `holder_that_crashes_during_a_catch_up_*` | 2.5 s more if the crash has cut off a response | **Weaker** in that case, which took 14.5 s against 14. The documented deadline always had that extension. |
 
-Two changes have had no second reader. `borrower_gets_only_the_idle_share` follows its constant from 80% to 95%. The roster's format tests state the budget of 13 MB/s
-that their hashes cover, because they failed when the default changed; the hashes are the same.
+Two more changes, in a later model-labelled reading:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `borrower_gets_only_the_idle_share` | Follows its constant from 80% to 95% | As strict: still an exact count. The budget fell from 13 to 11 MB/s, so borrowing ends at 10.45 MB/s instead of 10.4. Its successor `borrower_gets_what_is_idle` pins the same 95% |
+| The roster's format tests | State the budget of 13 MB/s that their hashes cover | As strict: the commit changes no hash and no assertion, and the encoded bytes are the same |
 
 `checkpoints_of_open_streams_have_a_total_bound` timed out twice on an overloaded machine, and is unchanged. Each of its streams searched the log for 200,000 entries at every
 heartbeat. A stream now does that only after the log has grown.

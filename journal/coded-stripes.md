@@ -84,9 +84,7 @@ An independent, model-labelled reading of the first version found six defects. N
 - Offers of one slot within one batch each cost a signature check and no charge. The ported test had hidden that by queueing the first offer beforehand.
 - An unrequested repair shard took memory that was not counted. A liar could hide by pushing one message of its unit. A sender of false code words was never banned.
 
-The fixes had no second reading. Still open: a hostile root can repeat the offer of a stalled message every 2 s at its sender's expense, and a liar that alters only large units is banned late, because all its victims pull from one sender.
-Several older tests drop or inspect only whole messages, and so depend on the direct push of small networks.
-The tests of `drop-all`, `drop-late` and `delay-all` now assert decoded units instead of parent changes, and no test shows that a sender's retries reach every one of 599 members.
+[A second reading](changed-tests-stripes.md#the-fixes-of-the-review) found two more defects. Still open: a hostile root can repeat the offer of a stalled message every 2 s at its sender's expense, and a liar that alters only large units is banned late, because all its victims pull from one sender.
 
 ## Wrong guesses
 

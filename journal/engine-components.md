@@ -16,8 +16,19 @@ Eighteen feedback controllers shared one object. Commit 023e598 replaced them by
 
 The latencies are single simulator runs on `wan`; the CPU figures are single `bench-node` runs on a shared machine.
 
+## Imports, state and timeouts
+
+At ef0223ff, at least 15 of the top-level modules lay on an import cycle. Six moves ended that: the votes of a chain to `votes`, `tag` out of `wire`, `Arrival`, `Gap`, two limits, and the mixing function. `tests/imports.rs` keeps it so.
+A component defines its own packets and `wire` composes them, so those components must not import `wire`. Moving the packets instead would have separated them from their signatures.
+
+The engine's deferred queries, discovered chains, revocations, conflicting headers and the standing of its key became components, and the recovery's fields private. One timestamp had three writers and no reader.
+A simulation of 24 nodes under `mixed` ended in the same state hash as before, and eight fault schedules in the same report.
+
+`timeouts.rs` has the times after which a component gives up. About 75 intervals that only pace work stay beside their code, because a table would separate them from the rates that they derive from.
+
 ## Known and left
 
+- The engine still holds its queues of unrouted input, and the publisher gets the log and the stability component as arguments.
+- The rules by which an update replaces an entry of the current state are in the store, beside the index that they change.
 - A hub's echo window is 65,536 messages, so hostile hubs together can leave 30 times the planned number of versions in memory (found by reading).
-- Reroutes of stored messages are charged to no quota, only to the fair order. `Unavailable` packets are not charged to a peer's allowance.
 - The bounds on incarnations per year and on loaded samples have lost their tests.

@@ -138,6 +138,13 @@ MUTATIONS = [
         "binding::reports_from_outside_the_committee_require_the_feedback_threshold",
     ),
     Mutation(
+        "follower's threshold for the explicit reports of the whole sample",
+        "broadcast/tally.rs",
+        "new_bits & masks.committee",
+        "new_bits & masks.votes",
+        "binding::explicit_reports_from_outside_the_committee_require_the_feedback_threshold",
+    ),
+    Mutation(
         "tag margin one too low",
         "broadcast/tally.rs",
         "self.counters[index].saturating_sub(margin)",

@@ -59,7 +59,7 @@ fn node_with_a_slow_disk_follows_and_delays_no_other() {
 }
 
 #[test]
-fn follower_publishes_and_delivers_without_vote_frames_or_children() {
+fn follower_publishes_and_delivers_without_vote_frames_or_relaying() {
     let (mut simulation, honest) = start_under_load(0);
     let node = honest[0];
     simulation.apply_at(1000, Action::SetThrottle(vec![node], Some(SLOW_DISK)));

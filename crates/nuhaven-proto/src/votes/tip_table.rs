@@ -276,14 +276,17 @@ mod tests {
 
     #[test]
     fn base_follows_the_majority() {
-        let (mut table, mut outlier_round_count) = (create_table(), 0);
+        let (mut table, mut outlier_rounds, mut move_count) = (create_table(), Vec::new(), 0);
         for index in 1..1000 {
             for number in 0..VOTER_COUNT {
                 table.store_tip(number, SENDER, if number < 10 { index * CHAIN_SIZE } else { CHAIN_SIZE + index });
-                table.move_next_base();
+                move_count += usize::from(table.move_next_base().is_some());
             }
-            outlier_round_count += usize::from(table.offsets[10..].iter().any(|offsets| offsets[SENDER] == OUTLIER));
+            outlier_rounds
+                .extend(table.offsets[10..].iter().any(|offsets| offsets[SENDER] == OUTLIER).then_some(index));
         }
-        assert!(outlier_round_count <= 5, "the majority has outliers after {outlier_round_count} rounds and 5 moves");
+        // The majority leaves its window at index 254 and then every 190. The minority causes no move, and delays none for long.
+        assert_eq!(move_count, 4);
+        assert!(outlier_rounds.is_sorted_by(|first, second| second - first >= 190), "outliers in {outlier_rounds:?}");
     }
 }
