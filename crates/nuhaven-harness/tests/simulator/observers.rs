@@ -1,8 +1,9 @@
 //! Members that publish and receive, but count in no quorum. They have no address, so no voter can dial them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use nuhaven_harness::scenario::Operation::*;
 use nuhaven_harness::scenario::{Scenario, assign_roles};
@@ -156,6 +157,52 @@ fn observers_on_satellite_links_publish_and_receive() {
         .for_each(|publication| publication.node = 0);
     let scenario = Scenario::from_parts(&script.arguments, roles, publications, Vec::new());
     Simulation::new(scenario, script.options).unwrap().assert_all_delivered();
+}
+
+/// A hub sends four times what the link of 2 Mbit/s carries.
+#[test]
+fn observer_that_cannot_keep_up_still_publishes_after_a_restart() {
+    let mut script = create_script(1).with_load(0..10_000, 0..1);
+    script.publications.iter_mut().for_each(|publication| publication.size = 50_000);
+    let mut simulation = script.start();
+    simulation
+        .apply_at(0, Action::SetThrottle(vec![CREW], Some(Throttle::Link { downlink: 250_000, uplink: 250_000 })));
+    let count_crew_updates = |simulation: &Simulation| {
+        simulation.list_deliveries(0).iter().filter(|delivery| delivery.slot.sender.index() == CREW).count()
+    };
+    simulation.run_until_ms(3000);
+    simulation.add_publication(CREW, 500, Vec::new());
+    simulation.run_until_ms(5000);
+    assert_eq!(count_crew_updates(&simulation), 1);
+    [Kill, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(5000, operation, [CREW]));
+    simulation.add_publication(CREW, 500, Vec::new());
+    simulation.run_until_ms(10_000);
+    assert_eq!(count_crew_updates(&simulation), 2);
+    assert!(
+        2 * simulation.list_deliveries(CREW).len() < simulation.list_deliveries(0).len(),
+        "precondition: it is behind"
+    );
+    simulation.apply_action(&Action::SetThrottle(vec![CREW], None));
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn idle_observer_contacts_every_voter_before_a_nat_mapping_expires() {
+    let mut script = create_script(1);
+    // A round of the ordinary probes takes over 20 s in this sample.
+    (script.arguments.node_count, script.options.observers) = (111, [110].into());
+    let mut simulation = script.start();
+    simulation.run_until_ms(5000);
+    let contacted = Arc::new(Mutex::new(BTreeSet::new()));
+    let shared = contacted.clone();
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        let is_probe =
+            packet.class == Class::Control && matches!(Packet::decode(&packet.bytes), Some(Packet::Probe(_)));
+        shared.lock().unwrap().extend((packet.sender.index() == 110 && is_probe).then_some(packet.receiver));
+        true
+    })));
+    simulation.run_until_ms(21_000);
+    assert_eq!(*contacted.lock().unwrap(), BTreeSet::from_iter(simulation.get_engine(110).sample().iter().copied()));
 }
 
 #[test]

@@ -1,8 +1,10 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::*;
 use crate::durability::Durability;
+use crate::roster::{Role, Roster};
 use crate::storage::Recovered;
 use crate::test_support::{NullStorage, create_key, create_roster, create_slot};
 use crate::types::MessageId;
@@ -118,4 +120,19 @@ fn request_waits_for_its_sync_and_is_repeated_to_silent_and_added_members() {
     proposer.set_roster(&create_roster(11));
     assert_eq!(poll_members(&mut proposer, 251, 1, false), [10]);
     assert_eq!(poll_members(&mut proposer, 252, 1, true).len(), 11);
+}
+
+#[test]
+fn observer_gets_no_request_and_its_reply_does_not_count() {
+    let (accept, mut roster) = (sign_request(8, 1, Some(create_update(1))), Roster::clone(&create_roster(20)));
+    (10..20).for_each(|index| Arc::make_mut(&mut roster.members[index]).role = Role::Observer);
+    let mut proposer = start_proposer(accept);
+    proposer.set_roster(&roster);
+    proposer.repeat_request(MemberId(10));
+    assert_eq!(poll_members(&mut proposer, 0, 1, false), Vec::from_iter(0..10));
+    for member in (3..20).rev() {
+        assert!(!proposer.has_accept_quorum());
+        proposer.record_reply(MemberId(member), create_reply(1, Some(accept), &[]));
+    }
+    assert!(proposer.has_accept_quorum());
 }

@@ -59,3 +59,58 @@ impl ObserverFeed {
         self.ready_at = now + Duration::from_secs_f64(costs.sum::<usize>() as f64 / rate);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::durability::Durable;
+    use crate::test_support::{create_limits, create_slot};
+    use crate::types::MessageRef;
+    use crate::votes::{Announcement, Branch};
+    use crate::wire::{StreamPosition, TagSize};
+
+    fn create_request(kind: StreamKind) -> FrameRequest {
+        FrameRequest {
+            since: StreamPosition { kind, ..Default::default() },
+            tag_seed: Default::default(),
+            tag_size: TagSize::Long,
+        }
+    }
+
+    /// Returns the frames per observer and their total cost, for 400 frames of the source in 4 s.
+    fn measure_feed(observer_count: u16) -> (usize, usize) {
+        let (mut source, mut feed, limits) = (Announcer::new(1), ObserverFeed::new(2), create_limits(4));
+        for peer in (0..observer_count).map(MemberId) {
+            assert_eq!(
+                feed.handle_request(Duration::ZERO, &source, peer, &create_request(StreamKind::Reports)).len(),
+                1
+            );
+        }
+        let mut transmits = Vec::new();
+        for index in 0..400 {
+            let (now, slot) = (Duration::from_millis(10) * index, create_slot(0, 1, index));
+            let delivered = Some(Branch { tip: MessageRef { slot, ..Default::default() }, ends: [slot.end(); 4] });
+            let announcement = Announcement { chain: slot.chain(), delivered, ..Default::default() };
+            source.send_frames(now, Durable::assume(vec![announcement]), true, &mut transmits);
+            feed.poll_frames(now, &limits, &source, &mut transmits);
+        }
+        assert_eq!(source.last_byte_count, 0);
+        let cost = transmits.iter().map(|transmit| Allowances::PACKET_COST + transmit.bytes.len()).sum();
+        (transmits.len() / usize::from(observer_count), cost)
+    }
+
+    #[test]
+    fn more_observers_get_fewer_frames_within_the_same_rate() {
+        assert_eq!(measure_feed(10).0, 400);
+        let (frame_count, cost) = measure_feed(2000);
+        assert!(frame_count >= 5 && (cost - cost / frame_count) as f64 <= 4.0 * MAX_RATE, "{frame_count}, {cost}");
+    }
+
+    #[test]
+    fn observer_cannot_subscribe_to_votes() {
+        let mut feed = ObserverFeed::new(2);
+        let parts =
+            feed.handle_request(Duration::ZERO, &Announcer::new(1), MemberId(9), &create_request(StreamKind::Votes));
+        assert_eq!((parts.len(), feed.announcer.subscriber_count()), (0, 0));
+    }
+}
