@@ -67,6 +67,16 @@ testPage("shows the node's mode, throttling and problems", async (page) => {
   await checkLayout(page, "problem");
 });
 
+testPage("lists observers, and shows an observer's own mode without a warning", async (page) => {
+  const [status, { peers }] = await Promise.all(["/v1/status", "/v1/peers"].map((path) => localNode.fetchJson(path)));
+  const crew = { ...peers[0], name: "Crew 7", role: "observer", in_sample: false, responsive: false, idle_ms: 95_000 };
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, mode: "observing" } }));
+  await page.route("**/v1/peers", (route) => route.fulfill({ json: { peers: [...peers, crew] } }));
+  await page.getByText("Members whose votes").click();
+  await page.locator("#peers dd:not(.error)", { hasText: "observer, last heard 95 s ago" }).waitFor();
+  await page.locator("#node-details dd:not(.warning)", { hasText: "observing" }).waitFor();
+});
+
 testPage("says that a node is cut off if it restarts without its peers", async (page) => {
   await restartCutOff();
   await page.locator("#banner.error", { hasText: "Cut off. You are not receiving updates" }).waitFor();
