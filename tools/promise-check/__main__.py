@@ -39,6 +39,7 @@ def create_parser() -> argparse.ArgumentParser:
     for command in (prepare, local):
         command.add_argument("--base-port", type=int, default=9400, help="each node uses two ports from here up")
         command.add_argument("--joining-nodes", type=int, default=0, help="nodes that the first roster lacks")
+        command.add_argument("--observers", type=int, default=0, help="how many members of that roster are observers")
         command.add_argument("--mtu", type=int, default=1280)
         command.add_argument(
             "--retention-mib",
@@ -59,7 +60,7 @@ def create_parser() -> argparse.ArgumentParser:
         command.add_argument("--no-first-attempt", action="store_true", help="for nodes of release 0.6.0 or earlier")
         command.add_argument("--python-package", action="store_true", help="also use the installed package nuhaven")
         command.add_argument("--seed", type=int, default=1)
-    record.add_argument("--binary", type=Path, help="the nuhaven executable, to also run its subscribe command")
+    record.add_argument("--binary", type=Path, help="the nuhaven executable, to also run its client commands")
     for command in (record, check, local):
         command.add_argument("--no-features", action="store_true", help="for nodes of release 0.7.0 or earlier")
     prepare.add_argument("--hosts", nargs="+", required=True, help="host names or IPv4 addresses")
@@ -76,6 +77,7 @@ def create_parser() -> argparse.ArgumentParser:
     )
     check.add_argument("--fault-file", type=Path, help="one --fault value per line")
     local.add_argument("--upgrade-from", type=Path, help="an earlier executable for the first third of --duration")
+    local.add_argument("--next-binary", type=Path, help="the executable that the fault kind switch upgrades a node to")
     local.add_argument("--nodes", type=int, default=10)
     local.add_argument("--fault-kinds", nargs="*", choices=LOCAL_FAULT_KINDS, default=DEFAULT_FAULT_KINDS)
     local.add_argument("--fault-interval", type=float, default=6, help="mean seconds between faults")
@@ -103,6 +105,10 @@ def print_verdict(arguments: argparse.Namespace, faults: list[Fault]) -> int:
     return max(status, int(bool(verdict["findings"])))
 
 
+def has_partitions(fault_kinds: list[str]) -> bool:
+    return any(kind.endswith("partition") for kind in fault_kinds)
+
+
 def run_command(arguments: argparse.Namespace) -> int:
     if arguments.command == "prepare":
         hosts = [host for host in arguments.hosts for _ in range(arguments.nodes_per_host)]
@@ -115,6 +121,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             arguments.listen_address,
             arguments.retention_mib,
             arguments.joining_nodes,
+            arguments.observers,
         )
         print(f"prepared {len(hosts)} nodes in {arguments.federation}")
         return 0
@@ -145,7 +152,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         return print_verdict(arguments, [parse_fault(line) for line in lines])
     if arguments.command == "local" and not arguments.oracle.is_file():
         raise ValueError(f"--oracle {arguments.oracle} does not exist; run cargo build --release -p nuhaven-oracle")
-    if arguments.command == "local" and "partition" in arguments.fault_kinds and not is_in_namespace():
+    if arguments.command == "local" and has_partitions(arguments.fault_kinds) and not is_in_namespace():
         return run_in_namespace([sys.executable, *sys.argv])
     workload = Workload(
         arguments.duration,

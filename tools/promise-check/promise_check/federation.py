@@ -9,7 +9,7 @@ from pathlib import Path
 
 MANIFEST_NAME = "nodes.json"
 APPLIED_ROSTERS_NAME = "applied-rosters.txt"
-ROSTER_CHANGES = ("quota", "rotate", "revoke", "add")
+ROSTER_CHANGES = ("quota", "rotate", "revoke", "add", "role")
 PUBLIC_KEY_PREFIX = "nuhaven-node-1-"
 
 
@@ -34,6 +34,7 @@ class MemberKey:
     directory: str
     public_key: str
     is_revoked: bool = False
+    is_observer: bool = False
 
     def get_signing_key(self) -> str:
         return self.public_key.removeprefix(PUBLIC_KEY_PREFIX)[:64]
@@ -103,9 +104,14 @@ def get_applied_version(federation: Path) -> int:
     return max((version for _, version, _ in list_applied_rosters(federation)), default=1)
 
 
+def format_role(key: MemberKey, node: Node) -> str:
+    """An observer has no address, so no member can open a session to it."""
+    return "--role observer" if key.is_observer else f"--address {node.host}:{node.peer_port}"
+
+
 def add_member(binary: Path, federation: Path, node: Node) -> MemberKey:
     key = MemberKey(**json.loads((federation / node.name / "key.json").read_text()))
-    options = f"--name {node.name} --public-key {key.public_key} --address {node.host}:{node.peer_port} --quota hub"
+    options = f"--name {node.name} --public-key {key.public_key} {format_role(key, node)} --quota hub"
     run_program(federation, binary, f"roster add roster.bin {options}")
     return key
 
@@ -129,10 +135,14 @@ def change_roster(binary: Path, federation: Path, change: str, name: str) -> int
     else:
         command = f"update --messages-per-second {10_000 + version}"
         if change == "rotate":
-            keys[name] = create_key(binary, federation, f"key-{version}")
+            keys[name] = replace(create_key(binary, federation, f"key-{version}"), is_observer=keys[name].is_observer)
             command = f"rotate --public-key {keys[name].public_key}"
         elif change == "revoke":
             keys[name], command = replace(keys[name], is_revoked=True), "revoke"
+        elif change == "role":
+            keys[name] = replace(keys[name], is_observer=not keys[name].is_observer)
+            command = f"update {format_role(keys[name], nodes[list(keys).index(name)])} "
+            command += "--no-address" if keys[name].is_observer else "--role voter"
         run_program(federation, binary, f"roster {command} --name {name} roster.bin")
     sign_roster(binary, federation, version, keys)
     return version
@@ -147,10 +157,11 @@ def prepare_federation(
     listen_address: str,
     retention_mib: list[int],
     joining_count: int,
+    observer_count: int,
 ) -> None:
     """Creates one node for each element of `hosts`. The first roster lacks the last `joining_count`.
 
-    No file in `directory` contains an absolute path.
+    Its last `observer_count` members are observers. No file in `directory` contains an absolute path.
     """
     for host in hosts:
         if not re.fullmatch("[A-Za-z0-9][A-Za-z0-9.-]*", host):
@@ -173,10 +184,12 @@ def prepare_federation(
         )
         for index, host in enumerate(hosts)
     ]
+    member_count = len(nodes) - joining_count
     for node in nodes:
-        key = create_key(binary, directory, node.name)
+        is_observer = member_count - observer_count <= node.index < member_count
+        key = replace(create_key(binary, directory, node.name), is_observer=is_observer)
         (directory / node.name / "key.json").write_text(json.dumps(asdict(key)))
-    keys = {node.name: add_member(binary, directory, node) for node in nodes[: len(nodes) - joining_count]}
+    keys = {node.name: add_member(binary, directory, node) for node in nodes[:member_count]}
     (directory / APPLIED_ROSTERS_NAME).touch()
     sign_roster(binary, directory, 1, keys)
     (directory / MANIFEST_NAME).write_text(json.dumps([asdict(node) for node in nodes], indent=1))

@@ -34,11 +34,22 @@ DEFAULT_FAULT_KINDS = (
     "immediate-wipe",
     "kill-all-wipe",
 )
-LOCAL_FAULT_KINDS = (*DEFAULT_FAULT_KINDS, "add", "remove", "partition")
+LOCAL_FAULT_KINDS = (
+    *DEFAULT_FAULT_KINDS,
+    "add",
+    "remove",
+    "role",
+    "partition",
+    "long-kill",
+    "long-partition",
+    "switch",
+)
 # A starved node runs for 2% of the time.
 STARVED_RUN_SECONDS = 0.004
 STARVED_STOP_SECONDS = 0.196
 UPGRADE_DOWNTIME_SECONDS = 5
+# Longer than a retention of 8 MiB lasts at the default rate.
+LONG_OUTAGE_SECONDS = 20
 
 
 class FaultInjector:
@@ -54,13 +65,15 @@ class FaultInjector:
         self.upgrade_time = time.time() + arguments.duration / 3 if arguments.upgrade_from else 0
         self.roster_versions = dict.fromkeys(self.nodes, 1)
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
+        # The nodes that run --next-binary.
+        self.switched_nodes: set[Node] = set()
         self.backups: dict[Node, Path] = {}
         self.faults: list[Fault] = []
 
     def start_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
             self.processes[node] = start_node(
-                self.binary,
+                self.arguments.next_binary if node in self.switched_nodes else self.binary,
                 self.federation,
                 node,
                 self.data_directory,
@@ -160,13 +173,29 @@ class FaultInjector:
         self.binary = self.arguments.binary
         self.start_nodes(self.nodes)
 
+    def switch_release(self, node: Node) -> None:
+        """Upgrades one node to --next-binary, or rolls it back."""
+        if not self.arguments.next_binary:
+            raise ValueError("the fault kind switch needs --next-binary")
+        start = time.time()
+        self.kill_nodes([node], signal.SIGTERM)
+        self.switched_nodes ^= {node}
+        self.add_fault("stop", start, [node])
+        self.start_nodes([node])
+
     def inject_fault(self, kind: str) -> None:
         shuffled = self.generator.sample(self.nodes, len(self.nodes))
         minority = shuffled[: self.generator.randint(1, max(1, len(shuffled) // 5 + len(shuffled) // 10))]
         downtime = self.generator.uniform(0, 3)
         if kind in ("kill", "kill-all"):
             self.restart_nodes("kill", minority if kind == "kill" else shuffled, downtime)
-        elif kind == "quota":
+        elif kind == "switch":
+            self.switch_release(shuffled[0])
+        elif kind == "long-kill":
+            self.restart_nodes("kill", shuffled[:2], LONG_OUTAGE_SECONDS)
+        elif kind == "long-partition":
+            self.partition_nodes(shuffled[:2], LONG_OUTAGE_SECONDS)
+        elif kind in ("quota", "role"):
             self.apply_change(kind, shuffled[0], shuffled[-1])
         elif kind in ("rotate", "revoke"):
             self.replace_key(kind, shuffled[0], shuffled[-1], downtime)
@@ -231,6 +260,7 @@ def run_local(arguments: argparse.Namespace, workload: Workload) -> list[Fault]:
             "127.0.0.1",
             arguments.retention_mib,
             arguments.joining_nodes,
+            arguments.observers,
         )
         injector = FaultInjector(arguments, federation, Path(temporary_directory) / "data")
         workload = replace(workload, upgrade_time=injector.upgrade_time)

@@ -61,14 +61,18 @@ def parse_fault(line: str) -> Fault:
 
 
 def write_run(federation: Path, directory: Path, start: float, end: float, upgrade_time: float) -> None:
-    def list_signing_keys(version: int) -> list[str | None]:
-        return [None if key.is_revoked else key.get_signing_key() for key in load_keys(federation, version).values()]
+    def convert_roster(version: int) -> dict[str, object]:
+        keys = load_keys(federation, version).values()
+        return {
+            "keys": [None if key.is_revoked else key.get_signing_key() for key in keys],
+            "observers": [index for index, key in enumerate(keys) if key.is_observer],
+        }
 
     nodes = load_nodes(federation)
     events: list[TimedEvent] = [(upgrade_time, "upgrade")] if upgrade_time else []
     signed_count = 1
     for time, version, node_index in list_applied_rosters(federation):
-        events += [(time, {"sign_roster": list_signing_keys(new)}) for new in range(signed_count + 1, version + 1)]
+        events += [(time, {"sign_roster": convert_roster(new)}) for new in range(signed_count + 1, version + 1)]
         events.append((time, {"apply_roster": node_index}))
         signed_count = max(signed_count, version)
     run = {
@@ -78,7 +82,7 @@ def write_run(federation: Path, directory: Path, start: float, end: float, upgra
         "downlink_speed": DOWNLINK_BYTES_PER_SECOND,
         "is_pruning": any(node.retention_mib for node in nodes),
         "publish_limit": PUBLISH_LIMIT_SECONDS,
-        "first_roster": list_signing_keys(1),
+        "first_roster": convert_roster(1),
         "events": events,
     }
     (directory / RUN_FILE_NAME).write_text(json.dumps(run))

@@ -56,7 +56,7 @@ def abort_process(failure: threading.ExceptHookArgs) -> None:
 def start_feature_clients(
     publishers: Publishers, readers: Readers, directory: Path, batch_rate: float, end_time: float
 ) -> tuple[list[threading.Thread], list[threading.Thread]]:
-    """Returns the threads that publish, and the subscribers. The first node has the commands, the second the package."""
+    """Returns the threads that publish, and the subscribers. The first node has `subscribe`, the second the package."""
     node, workload = publishers.node, publishers.workload
 
     def create_generator(name: str) -> random.Random:
@@ -67,6 +67,9 @@ def start_feature_clients(
         start_thread(partial(function, create_generator(function.__name__)))
     publish_batches = BatchPublisher(publishers, readers.feature_writer, create_generator("batches")).run_publisher
     subscribers = []
+    if workload.binary and node.name in load_keys(readers.federation, 1):
+        follower = partial(commands.run_state_follower, readers, workload.binary, directory, create_generator("state"))
+        subscribers.append(start_thread(follower))
     if node.index == 0 and workload.binary:
         for name in commands.SUBSCRIBERS:
             arguments = (name, readers, workload.binary, directory, create_generator(name))

@@ -140,7 +140,7 @@ def load_history(directory: Path, faults: list[Fault]) -> History:
     run = json.loads((directory / RUN_FILE_NAME).read_text())
     rosters = [(0.0, run["first_roster"])]
     rosters += [(time, event["sign_roster"]) for time, event in run["events"] if "sign_roster" in event]
-    members = [(time, {index for index, key in enumerate(keys) if key}) for time, keys in rosters]
+    members = [(time, {index for index, key in enumerate(roster["keys"]) if key}) for time, roster in rosters]
     history = History(load_nodes(directory), faults, members)
     for path in sorted(directory.glob("*.jsonl")):
         with path.open() as file:

@@ -148,10 +148,7 @@ class Queries:
                 if "id" not in line:
                     continue
                 cursor = line["cursor"]
-                if "cancel" in line or "leaves_filter" in line:
-                    entries.pop((line["sender_id"], line["subject"]), None)
-                elif "subject" in line:
-                    entries[line["sender_id"], line["subject"]] = line
+                apply_record(entries, line)
                 if (now := time.time()) > snapshot_time + SNAPSHOT_INTERVAL_SECONDS:
                     snapshot_time, snapshot_count = now, snapshot_count + 1
                     current = (entry for entry in entries.values() if not has_expired(entry, now))
@@ -164,6 +161,13 @@ class Queries:
         connection = Connection(self.readers.federation, self.node)
         while not self.readers.stopped.wait(POLL_INTERVAL_SECONDS):
             self.follow_state(connection, generate_filter(generator, self.sender_names))
+
+
+def apply_record(entries: dict[tuple[int, str], dict[str, Any]], record: dict[str, Any]) -> None:
+    if "cancel" in record or "leaves_filter" in record:
+        entries.pop((record["sender_id"], record["subject"]), None)
+    elif "subject" in record:
+        entries[record["sender_id"], record["subject"]] = record
 
 
 def has_expired(record: dict[str, Any], now: float) -> bool:
