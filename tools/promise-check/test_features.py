@@ -5,7 +5,7 @@ import itertools
 import unittest
 from typing import Any
 
-from promise_check.features.history import History, Observation, Update
+from promise_check.features.history import History, Observation, Roster, Update
 from promise_check.features.rules import judge_features, list_findings
 from promise_check.federation import Node
 from promise_check.readers import list_false_fields
@@ -31,7 +31,7 @@ class RuleTest(unittest.TestCase):
 
     def setUp(self) -> None:
         nodes = [Node(index, f"member-{index}", f"host-{index}", 0, 0, 0, "") for index in range(2)]
-        self.history = History(nodes, [], [(0, {0, 1})])
+        self.history = History(nodes, [], [Roster(0, {0, 1}, set())])
         for index, (update_id, sender, attributes) in enumerate(UPDATES):
             links = ["closed"] if update_id == "reply" else []
             self.history.updates[update_id] = Update(
@@ -110,11 +110,11 @@ class RuleTest(unittest.TestCase):
         self.assert_state(["state"], ["open"], next_cursor="0/last")
 
     def test_entries_leave_with_their_revoked_sender(self) -> None:
-        self.history.rosters.append((20, {1}))
+        self.history.rosters.append(Roster(20, {1}, set()))
         for time, ids, expected in [(15, [], ["state_staleness"]), (25, [], []), (25, ["open", "shelter"], [])]:
             self.assert_state(expected, ids, time)
         self.assert_state(["state"], ["open", "shelter"], 31)
-        self.history.rosters.append((32, {0, 1}))
+        self.history.rosters.append(Roster(32, {0, 1}, set()))
         self.assert_state([], [], 45)
         self.assert_state(["state"], ["open", "shelter"], 45)
 
@@ -167,6 +167,11 @@ class RuleTest(unittest.TestCase):
         self.assert_receipts(["receipts"], 4, "missing")
         self.assert_receipts(["receipts"], 4, None)
         self.assert_receipts(["receipts_time"], 4, "unreachable")
+        self.history.rosters[0].observers.add(1)
+        self.assert_receipts(["receipts_time"], 4, "unreachable")
+        self.history.rosters[0].observers.add(0)
+        self.assert_receipts([], 4, "unreachable")
+        self.history.rosters[0].observers.clear()
         self.write_log(1, ["closed"])
         self.assert_receipts(["receipts"], 4, "delivered")
         self.write_log(1, IDS)

@@ -63,6 +63,13 @@ class Log:
     lines: list[LogLine] = field(default_factory=list)
 
 
+class Roster(NamedTuple):
+    start_time: float
+    # The ids of the active members, and of the observers among them.
+    members: set[int]
+    observers: set[int]
+
+
 class Finding(NamedTuple):
     rule: str
     message: str
@@ -72,8 +79,8 @@ class Finding(NamedTuple):
 class History:
     nodes: list[Node]
     faults: list[Fault]
-    # The start time and the active member ids of each roster version.
-    rosters: list[tuple[float, set[int]]]
+    # Version 1 has index 0.
+    rosters: list[Roster]
     updates: dict[str, Update] = field(default_factory=dict)
     logs: dict[int, list[Log]] = field(default_factory=lambda: defaultdict(list))
     positions: dict[str, tuple[Log, int]] = field(default_factory=dict)
@@ -116,19 +123,17 @@ class History:
 
     def list_roster_versions(self, start: float, end: float) -> list[int]:
         """Returns each version that a connected node may have had between `start` and `end`."""
-        times = itertools.pairwise([*(time for time, _ in self.rosters), math.inf])
+        times = itertools.pairwise([*(roster.start_time for roster in self.rosters), math.inf])
         return [
             version
             for version, (start_time, end_time) in enumerate(times, 1)
             if start_time <= end and start - MAX_STALENESS_SECONDS <= end_time
         ]
 
-    def get_members(self, version: int) -> set[int]:
-        return self.rosters[version - 1][1]
-
     def find_first_version(self, member: int, version: int) -> int:
         """Returns the version after the last one up to `version` that lacks `member`."""
-        return next((earlier + 1 for earlier in range(version, 0, -1) if member not in self.get_members(earlier)), 1)
+        indexes = (index for index, roster in enumerate(self.rosters[:version]) if member not in roster.members)
+        return max(indexes, default=-1) + 2
 
     def is_pruning(self) -> bool:
         return any(node.retention_mib for node in self.nodes)
@@ -140,8 +145,10 @@ def load_history(directory: Path, faults: list[Fault]) -> History:
     run = json.loads((directory / RUN_FILE_NAME).read_text())
     rosters = [(0.0, run["first_roster"])]
     rosters += [(time, event["sign_roster"]) for time, event in run["events"] if "sign_roster" in event]
-    members = [(time, {index for index, key in enumerate(roster["keys"]) if key}) for time, roster in rosters]
-    history = History(load_nodes(directory), faults, members)
+    history = History(load_nodes(directory), faults, [])
+    for time, roster in rosters:
+        members = {index for index, key in enumerate(roster["keys"]) if key}
+        history.rosters.append(Roster(time, members, set(roster["observers"])))
     for path in sorted(directory.glob("*.jsonl")):
         with path.open() as file:
             for line in file:

@@ -102,8 +102,9 @@ def check_receipt(history: History, receipt: Observation, lines: dict[int, list[
     lists = {name: [indexes[member] for member in receipt[name]] for name in ("delivered", "missing", "unreachable")}
     listed = sorted(itertools.chain(*lists.values()))
     is_unaffected = not history.has_fault(receipt["node"], start - MAX_STALENESS_SECONDS, end)
-    rosters = list(map(history.get_members, history.list_roster_versions(start if is_unaffected else 0, end)))
-    if listed not in map(sorted, rosters):
+    versions = history.list_roster_versions(start if is_unaffected else 0, end)
+    rosters = [history.rosters[version - 1] for version in versions]
+    if not any(listed == sorted(roster.members) for roster in rosters):
         yield Finding("receipts", f"{description} list {listed}, which are not the members of its roster")
     for member in lists["delivered"]:
         records = [line for line in lines[member] if line.content is update]
@@ -119,8 +120,9 @@ def check_receipt(history: History, receipt: Observation, lines: dict[int, list[
         if read_time and not may_doubt and not history.has_lost_disk(member, read_time - MAX_STALENESS_SECONDS, end):
             yield Finding("receipts", f"{description} say missing for member {member}, which had delivered it")
     for member in lists["unreachable"] if is_unaffected else []:
-        is_member = all(member in members for members in rosters)
-        if is_member and not history.has_fault(member, start - MAX_STALENESS_SECONDS, end):
+        # No observer can open a session to another. In these small federations, each has one with every voter.
+        has_path = all(member in roster.members and {member, receipt["node"]} - roster.observers for roster in rosters)
+        if has_path and not history.has_fault(member, start - MAX_STALENESS_SECONDS, end):
             yield Finding("receipts_time", f"{description} say unreachable for member {member}, which had no fault")
 
 
