@@ -47,10 +47,14 @@ impl Client {
         queue: bool,
     ) -> PyResult<(Vec<u8>, Option<BatchFailure>)> {
         block_on(python, async {
-            let parse_line = |(index, line): (usize, &[u8])| {
-                BatchUpdate::parse(line).map_err(|error| PyValueError::new_err(format!("update {index}: {error}")))
+            let parse_line = |(index, line): (usize, &str)| {
+                BatchUpdate::parse(line.as_bytes())
+                    .map_err(|error| PyValueError::new_err(format!("update {index}: {error}")))
             };
-            let lines = lines.split_inclusive(|&byte| byte == b'\n').enumerate();
+            let lines = std::str::from_utf8(lines)
+                .map_err(|error| PyValueError::new_err(error.to_string()))?
+                .lines()
+                .enumerate();
             let mut updates = lines.map(parse_line).collect::<PyResult<Vec<_>>>()?;
             Ok(match self.http.publish_batch(&mut updates, BatchOptions { timeout, wait, queue }).await {
                 Ok(receipts) => (encode_json(&receipts), None),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join;
 use jiff::Timestamp;
 use nuhaven_proto::message::{MAX_PAYLOAD_SIZE, PayloadEncoding};
 use reqwest::{Method, header::CONTENT_TYPE};
@@ -48,8 +49,12 @@ impl Client {
         updates: &mut [BatchUpdate],
         options: BatchOptions,
     ) -> std::result::Result<Vec<Receipt>, BatchError> {
-        let mut progress =
-            Progress { receipts: Vec::with_capacity(updates.len()), unknown_end: 0, time: Instant::now() };
+        let mut progress = Progress {
+            receipts: Vec::with_capacity(updates.len()),
+            unknown_end: 0,
+            time: Instant::now(),
+            next_request: None,
+        };
         let mut failure_count = 0;
         while progress.receipts.len() < updates.len() {
             let start = progress.receipts.len();
@@ -82,11 +87,18 @@ impl Client {
         progress: &mut Progress,
     ) -> Result<()> {
         let (start, attempt_time) = (progress.receipts.len(), Timestamp::now());
-        let (body, line_count) = encode_request(&mut updates[start..])?;
+        let prepared = progress.next_request.take().filter(|(first_index, _)| *first_index == start);
+        let (body, line_count) =
+            prepared.map_or_else(|| encode_request(&mut updates[start..]), |(_, request)| Ok(request))?;
         let timeout =
             if options.wait { options.timeout.saturating_sub(progress.time.elapsed()) } else { Duration::ZERO };
         let (mut result, mut unknown_count) = (Ok(()), 0);
-        match self.send_batch(body, line_count, timeout.min(MAX_ATTEMPT_TIMEOUT), options.queue).await {
+        let sending = self.send_batch(body, line_count, timeout.min(MAX_ATTEMPT_TIMEOUT), options.queue);
+        let next_index = start + line_count;
+        let encoding = async { Some((next_index, encode_request(&mut updates[next_index..]).ok()?)) };
+        let response;
+        (response, progress.next_request) = join(sending, encoding).await;
+        match response {
             Ok(answers) => {
                 for (index, answer) in answers.into_iter().enumerate() {
                     let answer = convert_answer(answer);
@@ -147,6 +159,8 @@ struct Progress {
     unknown_end: usize,
     /// That of the start or of the last receipt.
     time: Instant,
+    /// The index of its first update, its body and its line count. It is encoded while the node handles the previous one.
+    next_request: Option<(usize, (Vec<u8>, usize))>,
 }
 
 /// Returns a body with at least the first of `updates`, and its line count.

@@ -87,7 +87,9 @@ pub async fn publish_batch(
 
 /// Omits a byte order mark and blank lines.
 fn split_lines(body: &[u8]) -> ApiResult<Vec<&[u8]>> {
-    let lines = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).split(|&byte| byte == b'\n');
+    let (body, mut start) = (body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body), 0);
+    let ends = memchr::memchr_iter(b'\n', body).chain([body.len()]);
+    let lines = ends.map(|end| &body[std::mem::replace(&mut start, end + 1)..end]);
     let lines = Vec::from_iter(lines.filter(|line| !line.trim_ascii().is_empty()).take(MAX_BATCH_LINE_COUNT + 1));
     if lines.len() > MAX_BATCH_LINE_COUNT {
         let detail = format!("the batch exceeds max_line_count {MAX_BATCH_LINE_COUNT}");

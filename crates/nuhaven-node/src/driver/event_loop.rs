@@ -244,7 +244,11 @@ impl EventLoop {
 
     fn answer_publishes(&mut self, is_online: bool) {
         let (engine, requests) = (self.protocol.engine(), &mut self.publish_requests);
-        requests.retain_connected(|reply| !reply.is_closed());
+        if self.now.monotonic >= self.next_heartbeat_refresh {
+            requests.retain_connected(|reply| !reply.is_closed());
+        } else {
+            requests.retain_connected_held(|reply| !reply.is_closed());
+        }
         let outcomes =
             if is_online { requests.poll_outcomes(engine, self.now) } else { requests.handle_storage_failure(engine) };
         *self.shared.send_error.lock() = engine.get_send_error();

@@ -144,6 +144,11 @@ impl<R> PublishRequests<R> {
         self.waiters.retain_connected(&is_connected);
     }
 
+    /// Like [`Self::retain_connected`] for the requests that have published nothing, without a visit of the others.
+    pub fn retain_connected_held(&mut self, is_connected: impl Fn(&R) -> bool) {
+        self.held.retain_connected(&is_connected);
+    }
+
     /// Returns the monotonic time at which [`Self::poll_outcomes`] is due without further input.
     pub fn next_deadline(&self) -> Option<Duration> {
         let outcome_time = (!self.outcomes.is_empty()).then_some(Duration::ZERO);
