@@ -74,6 +74,7 @@ class AgencyTrialTest(unittest.TestCase):
         self.open_feeds()
         self.query_state_and_receipts()
         self.prune_history_while_shelter_is_down()
+        self.deploy_crews()
         self.read_through_a_lying_node()
         self.publish_and_subscribe_while_nodes_restart()
 
@@ -197,6 +198,24 @@ class AgencyTrialTest(unittest.TestCase):
         self.publish_text(self.shelter, "shelter/4", "120 beds are free")
         self.nodes.append(add_member(self.stack, self.nodes, "new-shelter"))
         self.wait_for_state(*self.nodes)
+
+    def deploy_crews(self) -> None:
+        """Job 4: crews without an address get the state and reach each other, and the federation never needs them."""
+        crews = [add_member(self.stack, self.nodes, f"crew-{index}", is_observer=True) for index in range(2)]
+        self.wait_for_state(*crews)
+        mayday_id = self.publish_text(crews[0], "crew/0", "Mayday", "--priority=urgent")
+        self.wait_for_state(crews[1], self.hub)
+        self.publish_text(crews[1], "crew/1", "Coming", f"--link={mayday_id}")
+        for node in [*crews, self.police]:
+            node.kill_process()
+        order_id = self.publish_text(self.hub, "order/crews", "Hold the ridge", "--priority=urgent")
+        self.assertEqual(self.hub.client.get_receipts(order_id).unreachable, ["crew-0", "crew-1", "node-0006"])
+        for node in [*crews, self.police]:
+            node.start_process()
+        self.nodes += crews
+        self.wait_for_state(*self.nodes)
+        receipts = self.hub.client.get_receipts(order_id)
+        self.assertEqual(len(receipts.delivered), len(self.nodes), receipts)
 
     def read_through_a_lying_node(self) -> None:
         """Job 4: a laptop lists three nodes, of which one omits an order."""
