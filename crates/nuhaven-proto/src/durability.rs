@@ -59,6 +59,8 @@ pub enum EntryKind {
     Update = 1,
     /// This node's promise to one member.
     Promise = 2,
+    /// The id and the original of a delivered own carrier whose update is not stable. Its number is the carrier's `seq`.
+    Carrier = 3,
 }
 
 impl EntryKind {

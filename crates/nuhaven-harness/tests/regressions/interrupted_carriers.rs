@@ -10,7 +10,7 @@ use nuhaven_harness::simulator::{Action, DiskSpeed, Throttle};
 use nuhaven_proto::types::Class;
 use nuhaven_proto::wire;
 
-use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
+use crate::script::{Run, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
 
 const SENDER: usize = 0;
 const UPDATE_COUNT: u32 = 60;
@@ -77,16 +77,46 @@ fn sender_publishes_after_a_restart_that_follows_the_pruning_of_its_carrier() {
     run.finish(&[4]);
 }
 
-/// Without the carrier, the restarted sender cannot tell which update the stable slot holds.
+/// The log no longer has the carrier, so only the sender's own entry tells which update the stable slot holds.
 #[test]
-#[should_panic(expected = "known issue M76")]
-fn known_issue_m76_sender_stalls_after_a_restart_if_its_carrier_was_pruned_before_it_was_stable() {
+fn sender_publishes_after_a_restart_if_its_carrier_was_pruned_before_it_was_known_to_be_stable() {
     let (mut run, next) = restart_after_pruning(true);
     run.run_for(TOTALITY_MS);
-    let is_in_time = run.list_publications(SENDER).contains(&next);
-    run.run_for(STALL_TIMEOUT_MS + TOTALITY_MS);
     run.assert_saved(SENDER, &[next]);
-    assert!(is_in_time, "known issue M76");
+    run.finish(&[4]);
+}
+
+/// A gap over carriers does not name their originals, so the new members report that they lack the cited update.
+#[test]
+#[should_panic(expected = "known issue M77")]
+fn known_issue_m77_reply_fails_if_many_members_have_a_gap_over_the_carrier_of_its_link() {
+    const HOLDER: usize = 1;
+    let mut script = Script::new(10).with_retention(1000, &[HOLDER]);
+    script.options.joining_node_count = 4;
+    let mut run = script.start_run();
+    run.publish_update(SENDER);
+    run.run_for(1000);
+    run.apply_operations(&[Partition], &[SENDER]);
+    let carried = run.publish_update(SENDER);
+    run.run_for(100);
+    change_roster_everywhere(&mut run);
+    run.apply_operations(&[Heal], &[]);
+    run.run_for(TOTALITY_MS);
+    assert!(run.get_publication(HOLDER, carried).header.is_carrier(), "precondition: the update is carried");
+    run.publish_update(SENDER);
+    // The sender learns that both are stable, and so does not carry them into the next roster version.
+    run.run_for(3 * TOTALITY_MS);
+    run.apply_operations(&[Kill], &[HOLDER]);
+    run.add_members(4);
+    run.simulation.apply_action(&Action::SpreadRoster);
+    run.run_for(3 * TOTALITY_MS);
+    run.apply_operations(&[Restart], &[HOLDER]);
+    run.run_for(TOTALITY_MS);
+    let unrelated = run.publish_update(HOLDER);
+    let reply = run.simulation.add_publication(HOLDER, 200, vec![carried]);
+    run.run_for(TOTALITY_MS);
+    run.assert_saved(HOLDER, &[unrelated]);
+    assert!(run.list_publications(HOLDER).contains(&reply), "known issue M77");
 }
 
 /// A full disk ends the log at each of its syncs in turn.

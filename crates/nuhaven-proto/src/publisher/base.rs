@@ -5,7 +5,9 @@ use std::time::Duration;
 use super::signing::Continuation;
 use super::state::Base;
 use super::{Context, Phase, Publisher};
+use crate::durability::{EntryKind, Log};
 use crate::stability::Subject;
+use crate::storage::Record;
 use crate::types::{MessageRef, Slot};
 
 /// A sender with room in its window asks at this interval, which costs about 26 packets per second at 3,000 members.
@@ -43,9 +45,7 @@ impl Publisher {
         let now = context.now.monotonic;
         let is_urgent = !matches!(self.phase, Phase::Signing(Continuation { hold: None, .. }))
             || self.flight.needs_stability(context.echo_window)
-            || self.find_overdue(now).is_some()
-            // After a restart, only the log tells which update a stable carrier holds, and it may prune that carrier.
-            || !self.carriers.is_empty();
+            || self.find_overdue(now).is_some();
         if now >= self.queried_at + QUERY_INTERVAL
             || (is_urgent
                 && self.queried_slots.first() != self.list_candidates(context).first()
@@ -102,6 +102,14 @@ impl Publisher {
         Some(Base { update: Some(update), slot: Some(reference) })
     }
 
+    /// The log may prune a delivered carrier before it is known to be stable. A later process must still know its update,
+    /// or it would carry that again, and members that have pruned an update do not echo its carrier.
+    pub(super) fn store_delivered_carrier(&self, log: &mut Log, MessageRef { slot, id }: MessageRef) {
+        if let Some(carrier) = self.carriers.get(&slot.seq).filter(|(carrier_id, _)| *carrier_id == id) {
+            log.set_entry(EntryKind::Carrier.to_key(slot.seq.0), carrier);
+        }
+    }
+
     /// Removes the saved updates up to `base` from the outbox.
     pub(super) fn set_base(&mut self, context: &mut Context<'_>, base: Base) {
         let last_seq = base.update.map(|update| update.slot.seq);
@@ -114,7 +122,11 @@ impl Publisher {
         for number in Vec::from_iter(stable.map(|(number, _)| number)) {
             self.outbox.remove(context.log, number);
         }
-        self.carriers.retain(|_, (_, origin)| Some(origin.slot.seq) > last_seq);
+        for (seq, _) in self.carriers.extract_if(.., |_, (_, origin)| Some(origin.slot.seq) <= last_seq) {
+            if context.frontier.contains(Slot { sender: self.member_id, seq }) {
+                context.log.append(Record::Entry(EntryKind::Carrier.to_key(seq.0), None));
+            }
+        }
         last_seq.into_iter().for_each(|seq| self.flight.record_stable(seq));
     }
 }

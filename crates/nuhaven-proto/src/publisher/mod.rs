@@ -212,6 +212,7 @@ impl Publisher {
         let own_headers = recovered.messages.iter().filter(|header| header.slot().sender == self.member_id);
         let carriers = own_headers.clone().filter(|header| header.is_carrier());
         self.carriers = carriers.map(|header| (header.slot().seq, (header.id(), header.origin()))).collect();
+        self.carriers.extend(EntryKind::Carrier.decode_entries(recovered).map(|(seq, carrier)| (Seq(seq), carrier)));
         let slots = own_headers.map(Header::slot).chain(self.outbox.iter_signed(None).map(|(_, header)| header.slot()));
         let terms = slots.filter(|&slot| self.has_own_key(context, slot)).map(|slot| slot.seq.term());
         self.known_term = terms.fold(self.restored_term, u32::max);
@@ -357,6 +358,7 @@ impl Publisher {
     pub fn handle_delivery(&mut self, context: &mut Context<'_>, header: &Header) {
         let (now, origin) = (context.now.monotonic, header.origin());
         (self.delivered_at, self.delivered_at_voting) = (now, self.voting_time);
+        self.store_delivered_carrier(context.log, header.reference());
         self.drop_displaced(context, origin);
         match self.outbox.find_by_id(origin.id) {
             Some(number) => self.save_update(context, number),
