@@ -97,10 +97,10 @@ impl Liveness {
         }
     }
 
-    /// Restarts a running timeout.
+    /// Restarts a running timeout, and the interval of its retries. They would only lengthen the queue that holds the request.
     pub fn postpone_timeout(&mut self, now: Duration) {
         if self.unanswered_since.is_some() && !self.is_timed_out() {
-            (self.state, self.unanswered_since) = (State::Responsive, Some(now));
+            (self.state, self.unanswered_since, self.last_activity_time) = (State::Responsive, Some(now), now);
         }
     }
 

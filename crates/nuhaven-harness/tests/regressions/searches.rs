@@ -129,6 +129,30 @@ fn large_messages_of_a_holder_with_an_unconfigured_uplink_of_10_kb_per_second_ar
     check_large_messages_of_slow_holder(10_000, false);
 }
 
+/// At the lowest pacing rate, the holder's queue takes 16 s. Repeated requests for reports would keep it from draining.
+#[test]
+fn large_messages_of_a_holder_with_an_unconfigured_uplink_of_8_kb_per_second_are_not_a_gap() {
+    check_large_messages_of_slow_holder(8000, false);
+}
+
+/// The later update cannot be delivered before the history, and a gap over what a member serves would be a loss.
+#[test]
+#[should_panic(expected = "known issue M78")]
+fn known_issue_m78_slow_holder_delays_later_updates_beyond_the_time_limit() {
+    let mut script = create_script(10, &[HOLDER]);
+    script.set_payload_size(60_000);
+    let later = script.add_publication(RESTART_MS - 1000, 1, &[]);
+    let mut run = run_until_pruned(&script);
+    let throttle = Throttle::Link { downlink: 1_000_000, uplink: 25_000 };
+    run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
+    let is_in_time = run.list_publications(RETURNING).contains(&later);
+    run.wait_until(2 * MINUTE_MS, 1000, |run| run.is_ready(RETURNING));
+    assert_eq!(run.list_publications(RETURNING), Vec::from_iter(0..=later));
+    assert!(is_in_time, "known issue M78");
+}
+
 #[test]
 fn history_of_many_holders_that_share_a_slow_downlink_is_not_a_gap() {
     check_cases([(125_000, 60_000), (30_000, 60_000), (30_000, 2000)], |(downlink, payload_size)| {

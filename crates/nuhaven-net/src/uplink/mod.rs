@@ -257,6 +257,7 @@ impl UplinkEstimator {
     }
 
     fn start_draining(&mut self, now: Duration, last_delay: Duration) {
+        tracing::debug!(queue_delay = ?self.queue_delay, ?last_delay, "draining the queue of the uplink");
         // The queue may have grown since it was confirmed.
         let deadline = now + RESPONSE_TIMEOUT + MAX_DRAIN_DURATION.min(self.queue_delay * 4);
         self.phase = Phase::Draining { start_time: Timestamp::from_time(now), last_delay, deadline };
@@ -308,6 +309,7 @@ impl UplinkEstimator {
     }
 
     fn finish_measurement(&mut self, now: Duration) {
+        tracing::debug!(reduced_rate = self.reduced_rate, spreads = ?self.list_spreads(), "finished a measurement of the uplink");
         if self.is_pausing {
             self.measurement_interval = MIN_MEASUREMENT_INTERVAL;
         }

@@ -166,7 +166,8 @@ impl Responder {
                 blocked.push(position);
                 continue;
             }
-            peer.lookups.pop_front();
+            // A peer repeats its pull while a slow link blocks it here. One response answers all copies.
+            peer.lookups.retain(|&(_, other_lookup, other_extent)| (other_lookup, other_extent) != (lookup, extent));
             let owner = LookupOwner { purpose: Purpose::Pull, member, number: extent as u64 };
             if let Ok(found) = result {
                 backlog += self.send_result(limits, owner, lookup, found, transmits);

@@ -136,6 +136,11 @@ impl Request {
         RETRY_INTERVAL * self.pass_count > GAP_DEADLINE
     }
 
+    /// Returns the least time since the end of the first pass.
+    fn get_age(&self) -> Duration {
+        RETRY_INTERVAL * self.pass_count.saturating_sub(1)
+    }
+
     /// A holder that does not serve may have pruned the messages since its answer.
     fn needs_retry(&self, searches: &[(Slot, &Search)], member: MemberId, peer: &Peer) -> bool {
         !self.answered.contains(member.index())
@@ -173,6 +178,12 @@ impl Peer {
     fn is_awaited(&self, now: Duration, deadline: Duration, search: &Search) -> bool {
         self.unserved_time < deadline
             || (self.deferred_unserved_time < deadline && self.has_served() && now < search.extended_at + deadline)
+    }
+
+    /// The wait for a claim and the wait for its messages share one deadline, of which a member keeps the time in which a
+    /// reachable one responds.
+    fn charge_claim_delay(&mut self, delay: Duration) {
+        self.unserved_time = self.unserved_time.max(delay.min(GAP_DEADLINE - REACHABILITY_TIMEOUT));
     }
 
     /// Returns whether its answer is no longer awaited.
@@ -365,6 +376,7 @@ impl Searches {
     }
 
     pub fn handle_holdings(&mut self, member: MemberId, SlotRanges { nonce, ranges }: &SlotRanges) {
+        let has_served_lately = self.has_served_lately(member);
         let Some(request) = self.requests.get_mut(nonce) else { return };
         tracing::trace!(?member, nonce, ?ranges, "received holdings");
         request.answered.grow_and_insert(member.index());
@@ -381,8 +393,11 @@ impl Searches {
                 last.end = last.end.max(further.end);
             }
             let earlier = search.holdings.remove(&member).unwrap_or_default();
-            if request.is_overdue() && !runs.iter().all(|run| contains_run(&earlier, run)) {
+            let has_claim_grown = !runs.iter().all(|run| contains_run(&earlier, run));
+            if has_claim_grown && request.is_overdue() {
                 search.late_claimants.insert(member);
+            } else if has_claim_grown && !has_served_lately {
+                self.peers[member].charge_claim_delay(request.get_age());
             }
             search.holdings.extend((!runs.is_empty()).then_some((member, runs)));
         }

@@ -203,6 +203,25 @@ fn members_that_claim_in_turns_delay_the_gap_by_at_most_two_deadlines() {
 }
 
 #[test]
+fn delayed_claim_gets_the_rest_of_the_deadline_and_at_least_the_reachability_timeout() {
+    for claim_time in [0, 10, 20, 30, 45].map(|step| STEP * step) {
+        let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
+        let gap_time = (0..1000).map(|step| STEP * step).find(|&now| {
+            searches.update_searches(now, &histories, || vec![MemberId(1)], |_| false);
+            let requests = searches.poll_requests(now, &create_limits(4), |_| Some(now));
+            for (member, request) in requests.iter().filter(|_| now >= claim_time) {
+                searches.handle_holdings(*member, request);
+            }
+            searches.poll_trial_pulls(|_| false);
+            searches.find_unserved_end(histories[0].range.first, 1, |_| true).is_some()
+        });
+        let min_time = GAP_DEADLINE.max(claim_time + REACHABILITY_TIMEOUT);
+        let is_expected = gap_time.is_some_and(|time| (min_time..min_time + TRIAL_INTERVAL).contains(&time));
+        assert!(is_expected, "claim_time {claim_time:?}, gap_time {gap_time:?}");
+    }
+}
+
+#[test]
 fn member_whose_response_is_arriving_is_awaited_without_its_answer() {
     let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
     let gap_time = (0..1000).map(|step| STEP * step).find(|&now| {
