@@ -151,6 +151,8 @@ pub struct SignedMessage {
     pub id: Id,
     /// `None` for a carrier.
     pub update: Option<u32>,
+    /// The id of the original in a carrier.
+    pub carried_id: Option<Id>,
 }
 
 /// A request for a node's status.

@@ -30,8 +30,8 @@ struct Fixture {
     nodes: Vec<NodeHistory>,
     /// Times in milliseconds.
     logs: Vec<Vec<(u64, Line)>>,
-    /// The first stream reports a gap over this message.
-    skipped_message: Option<usize>,
+    /// The first stream reports a gap over this `seq` of node 0.
+    skipped_seq: Option<Seq>,
     /// The node, the messages and the outcome of each stream of one subscriber, from 30 s on.
     streams: Vec<(usize, Vec<usize>, StreamOutcome)>,
     urgent_update: Option<usize>,
@@ -83,7 +83,7 @@ impl Fixture {
             messages,
             nodes,
             logs: vec![log; BYZANTINE],
-            skipped_message: None,
+            skipped_seq: None,
             streams: Vec::new(),
             urgent_update: None,
             pruned_gap_count: 0,
@@ -161,8 +161,8 @@ impl Fixture {
             }
         }
         let mut subscriber = Subscriber::default();
-        if let Some(Message { sender, origin_seq, .. }) = self.skipped_message.map(|index| &self.messages[index]) {
-            subscriber.log.record_gap(to_time(30_000), *sender, *origin_seq, *origin_seq);
+        if let Some(seq) = self.skipped_seq {
+            subscriber.log.record_gap(to_time(30_000), 0, seq, seq);
         }
         for (at, (node, messages, outcome)) in (30_000..).map(to_time).zip(self.streams.clone()) {
             for message in messages.into_iter().map(|index| self.messages[index].clone()) {
@@ -221,7 +221,8 @@ fn seq_names_one_id() {
     fixture.assert_mutation(&[Consistency], |run| run.deliver_everywhere(&second, renumbered.clone()));
     fixture.assert_mutation(&[Consistency], |run| *run.get_record(READER, SECOND).1 = renumbered.clone());
     fixture.assert_mutation(&[Consistency], |run| {
-        let sign = |id| SignedMessage { at: Duration::ZERO, seq: Seq(1), id: Id([id; 32]), update: None };
+        let sign =
+            |id| SignedMessage { at: Duration::ZERO, seq: Seq(1), id: Id([id; 32]), update: None, carried_id: None };
         run.nodes[0].signed_messages = vec![sign(1), sign(2)];
     });
 
@@ -245,7 +246,13 @@ fn reader_gets_each_update_once() {
         run.deliver_everywhere(&copy, Marks::default());
     });
     fixture.assert_mutation(&[NoDuplicates], |run| {
-        let sign = |id| SignedMessage { at: Duration::ZERO, seq: Seq(id), id: Id([id as u8; 32]), update: Some(0) };
+        let sign = |id| SignedMessage {
+            at: Duration::ZERO,
+            seq: Seq(id),
+            id: Id([id as u8; 32]),
+            update: Some(0),
+            carried_id: None,
+        };
         run.nodes[0].signed_messages = vec![sign(1), sign(2)];
     });
 }
@@ -261,6 +268,20 @@ fn dependencies_precede_their_message() {
     fixture.assert_mutation(&[CausalOrder], |run| run.get_record(READER, REPLY).1.unverified_links.clear());
     fixture.pruned_gap_count = 1;
     fixture.assert_mutation(&[], |run| run.get_record(READER, REPLY).1.unverified_links.clear());
+}
+
+#[test]
+fn gap_over_a_carrier_covers_only_its_original_and_only_at_a_subscriber() {
+    let mut fixture = Fixture::new();
+    let (seq, carried_id) = (Seq::new(2, 1 << 31, 0), Some(fixture.messages[FIRST].id));
+    let carrier = SignedMessage { at: to_time(50), seq, id: Id([7; 32]), update: None, carried_id };
+    fixture.nodes[0].signed_messages.push(carrier);
+    fixture.add_gap();
+    (fixture.skipped_seq, fixture.streams) = (Some(seq), vec![(0, vec![REPLY, SECOND], StreamOutcome::Interrupted)]);
+    fixture.assert_mutation(&[], |_| {});
+    fixture.assert_mutation(&[CausalOrder], |run| run.skipped_seq = Some(Seq::new(2, 1 << 31, 1)));
+    fixture.assert_mutation(&[CausalOrder], |run| run.nodes[0].signed_messages[0].carried_id = Some(Id([8; 32])));
+    fixture.assert_mutation(&[CausalOrder], |run| run.logs[READER][FIRST].1 = Line::Gap(sign_message(7, 0, seq, None)));
 }
 
 #[test]
@@ -432,7 +453,8 @@ fn stream_from_a_checkpoint_is_the_log_without_the_received_records() {
     fixture.schedule.is_pruning = true;
     fixture.assert_mutation(&[], |run| run.retain_from(READER, REPLY));
     fixture.assert_mutation(&[Checkpoints], |run| run.retain_from(READER, SECOND));
-    (fixture.skipped_message, fixture.streams) = (Some(FIRST), vec![(READER, vec![SECOND], Interrupted)]);
+    fixture.skipped_seq = Some(fixture.messages[FIRST].origin_seq);
+    fixture.streams = vec![(READER, vec![SECOND], Interrupted)];
     fixture.assert_mutation(&[], |run| run.retain_from(READER, SECOND));
     fixture.assert_mutation(&[Checkpoints], |run| run.retain_from(READER, FIRST));
 }

@@ -277,7 +277,11 @@ impl Simulation {
             return;
         }
         match node.start_process(self.time, &self.environment) {
-            Ok(()) => {}
+            Ok(()) => {
+                if let Some(version) = node.unconfirmed_roster_version.take() {
+                    node.apply_rosters(self.time, &self.rosters[..version]);
+                }
+            }
             Err(_) if node.is_disk_full => {}
             Err(error) => node.violations.add(Promise::Liveness, format_args!("node {index} failed to start: {error}")),
         }

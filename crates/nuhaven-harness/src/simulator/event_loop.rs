@@ -131,6 +131,7 @@ impl Node {
         if let Some(batch) = state.durable_batch.take() {
             self.monitor.iter().for_each(|monitor| monitor.lock().handle_durable(batch));
             protocol.engine().handle_durable(batch);
+            process.unconfirmed_roster.take_if(|(_, roster_batch)| *roster_batch <= batch);
         }
         let mut handle_packet = |sender: MemberId, class: Class, bytes: Bytes| {
             self.meter.record_received_packet(class, bytes.len());

@@ -44,6 +44,8 @@ pub struct Process {
     pub state: LoopState,
     /// Origin of the monotonic clock.
     pub started_at: Nanos,
+    /// The roster version that an operator has applied, and the batch that makes it durable, until that is synced.
+    pub unconfirmed_roster: Option<(usize, u64)>,
 }
 
 impl Process {
@@ -57,6 +59,8 @@ pub struct Node {
     pub member: MemberId,
     pub key: NodeKey,
     pub configured_roster: SignedRoster,
+    /// The version that an operator applies again at the next start, because the process ended before it confirmed that.
+    pub unconfirmed_roster_version: Option<usize>,
     pub file_system: MemoryFileSystem,
     pub snapshot: Option<MemoryFileSystem>,
     pub is_disk_full: bool,
@@ -92,6 +96,7 @@ impl Node {
             member,
             key: scenario.derive_key(index),
             configured_roster: environment.first_rosters.current().clone(),
+            unconfirmed_roster_version: None,
             file_system: MemoryFileSystem::with_pool(environment.string_pool.clone())
                 .with_read_time(Duration::from_micros(environment.options.read_micros.into())),
             snapshot: None,
@@ -185,8 +190,15 @@ impl Node {
             None => Box::new(engine),
             Some(coalition) => wrap_engine(engine, self.key.clone(), coalition, self.attack_counters.clone(), None),
         };
-        self.process =
-            Some(Process { protocol, disk, is_paused: false, endpoint, state: LoopState::default(), started_at: time });
+        self.process = Some(Process {
+            protocol,
+            disk,
+            is_paused: false,
+            endpoint,
+            state: LoopState::default(),
+            started_at: time,
+            unconfirmed_roster: None,
+        });
         self.cpu.start_work(time, 0);
         self.check_sample();
         Ok(())
@@ -197,6 +209,7 @@ impl Node {
         self.check_sample();
         self.collect_results();
         let Some(mut process) = self.process.take() else { return };
+        self.unconfirmed_roster_version = process.unconfirmed_roster.map(|(version, _)| version);
         self.client.iter_mut().for_each(|client| client.handle_disconnect(at));
         if process.disk.write_end() != Nanos::MAX {
             self.file_system.set_operation_limit(Some(self.rng.random_range(0..MAX_OPERATIONS_BEFORE_CRASH)));
@@ -238,11 +251,12 @@ impl Node {
         let Some(process) = &mut self.process else { return };
         let now = process.read_clocks(time, self.clock_offset_micros);
         let engine = process.protocol.engine();
-        for roster in &rosters[engine.rosters().current_version().into()..] {
+        for roster in rosters.iter().skip(engine.rosters().current_version().into()) {
             if let Err(error) = engine.apply_roster(now, roster.clone()) {
                 self.violations.add(Promise::Liveness, format_args!("node {} refused a roster: {error}", self.member));
             }
         }
+        process.unconfirmed_roster = Some((rosters.len(), engine.request_sync()));
         process.state.request_iteration(time);
     }
 }

@@ -25,6 +25,22 @@ fn backlog_above_the_send_window_is_delivered_after_dead_members_are_revoked_one
     run.finish(&[2]);
 }
 
+/// The request has got no response, so the simulated operator repeats it. Otherwise no member would accept the new key.
+#[test]
+fn roster_spreads_if_its_node_loses_power_before_it_confirms_the_request() {
+    const OPERATOR_NODE: usize = 1;
+    let mut run = Script::new(7).start_run();
+    run.run_for(1000);
+    run.simulation.apply_action(&Action::RotateKey { node: SENDER });
+    run.simulation.apply_action(&Action::ApplyRoster { node: OPERATOR_NODE });
+    run.simulation.apply_action(&Action::LosePower(vec![OPERATOR_NODE]));
+    run.apply_operations(&[Restart], &[OPERATOR_NODE]);
+    let update = run.publish_update(SENDER);
+    run.run_for(TOTALITY_MS);
+    run.assert_publications(0..7, &[update]);
+    run.finish(&[]);
+}
+
 #[test]
 fn backlog_of_50_mb_is_delivered_after_a_key_rotation() {
     let mut script = Script::new(5);

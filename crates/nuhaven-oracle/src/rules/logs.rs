@@ -86,6 +86,7 @@ impl<'a> LogChecker<'a> {
                     let dependency = &context.messages[dependency];
                     context.get_sender_limits(dependency.sender).may_reuse_origin_seq && context.schedule.is_pruning
                         || self.iter_earlier_gaps(dependency.sender).any(|gap| gap.contains(dependency))
+                        || (!self.is_node_log() && self.has_gap_over_carrier(dependency))
                 }
                 None => self.log.gaps.first().is_some_and(|gap| gap.position <= self.position),
             };
@@ -101,6 +102,15 @@ impl<'a> LogChecker<'a> {
                 self.add_violation(Promise::CausalOrder, format_args!("before its dependency {id:?}"));
             }
         }
+    }
+
+    /// A node adds a gap over the original before it records a dependent message. A subscriber may have failed over in
+    /// between, and its checkpoint then covers the original through the `seq` of the carrier.
+    fn has_gap_over_carrier(&self, original: &Message) -> bool {
+        let signed = self.context.nodes.get(&original.sender).into_iter().flat_map(|node| &node.signed_messages);
+        signed.filter(|item| item.carried_id == Some(original.id)).any(|carrier| {
+            self.iter_earlier_gaps(original.sender).any(|gap| (gap.first_seq..=gap.last_seq).contains(&carrier.seq))
+        })
     }
 
     fn check_order(&mut self, message: &Message, marks: &Marks) {

@@ -73,8 +73,9 @@ impl Client {
         if self.signed_ids.insert(header.id()) {
             let (seq, id) = (nuhaven_oracle::Seq(header.slot().seq.0), Id(header.id().0));
             let update = convert_header(header).update.filter(|_| !header.is_carrier());
+            let carried_id = header.is_carrier().then(|| Id(header.origin().id.0));
             tracing::debug!(slot = ?header.slot(), origin = ?header.origin(), is_renumbered = header.is_renumbered(), "first send");
-            self.history.signed_messages.push(SignedMessage { at, seq, id, update });
+            self.history.signed_messages.push(SignedMessage { at, seq, id, update, carried_id });
         }
     }
 
