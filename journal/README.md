@@ -89,6 +89,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 | [simulator-cpu-cost](simulator-cpu-cost.md) | The real transport and CPU time in the simulator |
 | [simulator-memory](simulator-memory.md) | Fitting 3,000 nodes on one machine |
 | [slow-schedules](slow-schedules.md) | Fault schedules that take minutes |
+| [schedules-on-stripes](schedules-on-stripes.md) | The fault schedules on coded stripes, and the cases that earlier series left open |
 | [rebuilt-engine-faults](rebuilt-engine-faults.md) | What the fault schedules found |
 | [attacks](attacks.md) | Attacks that have an effect |
 | [overload-measurements](overload-measurements.md) | Benchmarks that show overload |

@@ -76,7 +76,7 @@ It then delivered the update from its own receive buffer. Its denial stood for t
 | Schedule | Cause | Result |
 |---|---|---|
 | 12176, 107 members | Only a query reports a floor. Queries are limited to 300 voters per second, and one chain used up a round, so searches started at three chains per second. | Chains whose messages are refused or pruned share the packets of a round. The oracle's totality time fell from 8.5 s to 0.1 s. |
-| 901160, 4 members | A holder behind 14 kB/s served until 10.7 s after the node's return, partly from a simulated queue that outlives its partition. The rule requires that wait, and the oracle forbids it. | Open. Awaiting such a holder correctly raised the miss from 0.5 s to 9.2 s. |
+| 901160, 4 members | A holder behind 14 kB/s served until 10.7 s after the node's return, partly from a simulated queue that outlives its partition. The rule requires that wait, and the oracle forbids it. | Open as `known_issue_m78`. Awaiting such a holder correctly raised the miss from 0.5 s to 9.2 s. |
 
 M75 has another cause. A restarted sender needs a quorum that has delivered its last slot (S3) or holds every unrecorded original up to its tip (F3), and a searching node can do neither.
 A timeout on the first would only move the wait to the second, and the fence's safety rests on that one.
@@ -97,13 +97,14 @@ Without the pass over the headers, that would be a gap while a member serves it,
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/protocol.md#pruned-history) has the summary.
+As of release 0.9.0. The [manual](../docs/protocol.md#pruned-history) has the summary.
 
 | Member | Is awaited |
 |---|---|
 | Answers that it lacks the slot | No longer. It may be catching up too, so it is asked again every second until a holder serves the range. |
 | Answers no search | For 5 s, or for 2.5 s if it sends nothing else either; once per catch-up. If one of its responses is arriving, it counts as claiming the slot, since its answer may be queued behind that. |
 | Claims the slot | For 5 s. Each pruned message that arrives extends that by 2 s, up to 5 s from then. While a response is arriving, the time runs 12 times slower. A long transfer adds a twelfth of its duration to the 5 s, up to 60 s. |
+| First claims it later, and has not served lately | For what is left of the 5 s, and at least 2.5 s. |
 | First claims it more than 5 s into the search | Only while it serves. It is still asked for the slot. |
 
 Time in which the node does not ask is excluded, and a response that it drops for a backlogged disk or a missing roster counts as served.

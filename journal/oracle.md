@@ -101,7 +101,7 @@ As of release 0.8.0. The [manual](../docs/oracle.md) has the summary.
 | `consistency` | A `seq` names one id, in all logs and in what an honest node signs. So does an `origin_seq`. An honest sender's update is renumbered only across a steep roster step or a change of its key, after an upgrade or a stall of 60 s, or outside limit 4 |
 | `no_duplicates` | No log and no subscriber has an id twice, or an alias. An update is delivered under one id, and is signed again only after a disk loss or a reported failure |
 | `no_reordering` | A sender's delivered updates form one chain by `prev`. An update that was accepted before another was requested precedes it. No record is `late`, or follows a gap that contains it |
-| `causal_order` | Each link and `prev` is earlier in the log, or inside an earlier gap. A node lists under `links` only what it has delivered |
+| `causal_order` | Each link and `prev` is earlier in the log, or inside an earlier gap. For a subscriber, a gap over a carrier of that update counts too. A node lists under `links` only what it has delivered |
 | `idempotency` | One data directory answers one key with one id, and never takes `saved` back, except as an unknown outcome if nodes prune. No two ids are `saved` for one key, and a saved id has the request's content |
 | `durability` | A saved update stays in its sender's log, or returns to it. A cursor stays valid unless its node loses its disk or prunes. A delivered message gets 404 only once that node has pruned it |
 | `checkpoints` | A stream from a checkpoint is the node's log, in order, without what the subscriber has. It gets 410 or a gap only for what the node does not retain |

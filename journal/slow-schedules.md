@@ -62,4 +62,4 @@ a panic as an error with its seed and message.
 | 1001173 | One update under two ids | Two steps of the clock hid the [key horizon](key-horizon.md#dating-the-horizon). |
 | 1001801 | A sender stalled | It restarted after its log had pruned its delivered carriers, and before its next query for stability. It could not tell which updates the stable slots held, and carried them again to members that had pruned them. A sender with unstable carriers now asks at each delivery. |
 
-That stall needs a retention below the time to stability. If a log still prunes a carrier first, only the renumbering after 60 s ends it. Storing each carrier's original in the sender's state would close that case, and was not built. `known_issue_m76` shows it by dropping the reports.
+That stall needs a retention below the time to stability. If a log still pruned a carrier first, only the renumbering after 60 s ended it (M76). Release 0.9.0 [stores the original of each delivered carrier](schedules-on-stripes.md#older-cases) instead of asking at each delivery.

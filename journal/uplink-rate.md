@@ -35,7 +35,7 @@ Gaps in 20 seeds, for a holder whose uplink falls to 10 or 15 kB/s just before a
 | Drop the overdue responses when the rate is first reduced | 3 | 0 | A session timed out during the drain. |
 | No session times out while a confirmed queue drains | 0 | 0 | |
 
-Twenty other seeds gave no gap at 10, 12, 14 or 25 kB/s, and 5 at 8.5 kB/s.
+Twenty other seeds gave no gap at 10, 12, 14 or 25 kB/s, and 5 at 8.5 kB/s, which were [traced later](schedules-on-stripes.md#gaps-over-what-a-slow-holder-serves).
 
 With the transport alone (`tests/transport/{slow_links,uplink_rate}.rs`, one seed, virtual time):
 

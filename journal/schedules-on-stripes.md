@@ -1,0 +1,60 @@
+# Fault schedules on coded stripes
+
+## Problem
+
+Release 0.8.0 replaced the payload layer and the pulls, and only 200 schedules had run on them. Five seeds of release 0.7.0 and one false gap were untraced.
+A change of the engine gives a seed another run, and all five seeds pass at 0.8.0, which proves nothing. They were traced with the executable of 0.7.0.
+
+## Series
+
+| Commit | Seeds | Finished | With a violation |
+|---|---|---|---|
+| ef0223ff (0.8.0) | 2000001 to 2002500 | 2,500 | 1 |
+| ef0223ff | From 2002501 | Over 4,500 | 1 |
+
+## What they found
+
+| Seed | Violation | Cause | Change |
+|---|---|---|---|
+| 2000809 | A gap 0.6 s late | A member that delays all packets claimed the range after 4.2 s, and then had another 5 s to serve it. | The two waits share one deadline. A late claimant keeps 2.5 s, the time in which a reachable member responds. |
+| 2003503 | A subscriber lacked a dependency | It got a gap over the carrier of that update, and failed over before the node's gap over the original. Its checkpoint covered the original through the carrier's `seq`, so the next node sent no second gap. | The oracle was wrong: that gap was explicit. It now accepts a gap over the exact slot of a carrier of the dependency, and only at a subscriber. |
+
+The shared deadline has a price. An honest holder whose round trip stays above 3 s, and of which no response is arriving, used to be awaited up to a round trip of 5 s. Its sessions time out at that delay anyway.
+Sending a pull along with each repeated search would keep that case. It was not built, because behind a slow downlink every member answers late, and each would then send a message.
+
+## Gaps over what a slow holder serves
+
+One holder has 35 messages of 60 kB, and its uplink falls just before a node returns. There were two causes.
+
+**The queue drained too slowly.** Without `uplink_mbit`, the first responses fill the link's queue for 15 s, and the holder pauses to [measure its rate](uplink-rate.md).
+Meanwhile each session repeated its request for a report every 300 ms. With the other unpaced datagrams that took half of the link, so the pause lasted 43 s.
+The returning node got no report in time, and replaced its session until the one with the partial responses was closed. Nothing arrived for 6 s, and a later trial ended the deadline.
+A session now repeats no request while the queue drains, since its request is in that queue.
+
+| Uplink | Gaps before | With only that change |
+|---|---|---|
+| 8.5 kB/s | 2 in 100 seeds | 0 in 100 |
+| 8 kB/s | 9 in 40 | 0 in 140 |
+
+**The holder served each repeated pull.** While its link blocked them, a node repeated its pull for four messages every 0.6 s. The holder then started all queued reads at once, and sent each message four times.
+Copies do not extend the deadline, so the gap followed after 96 s in which bytes kept arriving. One response now answers all queued copies of a pull.
+This appeared in 1 of the 20 seeds of an existing test at a configured 10 kB/s, after an unrelated change of timing. Our first guess was the shared deadline, which the trace ruled out.
+
+## Older cases
+
+| Case | Cause | State |
+|---|---|---|
+| 1002509 | The schedule applied a roster, and killed that node before the sync. A real operator gets no response then, but the oracle counted the roster as applied. | The simulated operator repeats an unconfirmed request at the next start. The oracle is unchanged. |
+| 1002923 | The link was recorded through a carrier. Four new members had a gap over the carriers, which does not name their originals, so they reported that they lacked the link. Seven of twelve is not stable. | Open, as `known_issue_m77`; see below. |
+| 901160 | A slow holder extended a search, as the rule for gaps requires. | Open, as `known_issue_m78`. A history does not show the bytes in transit, so no rule of the oracle can excuse only that wait. |
+| 1002936, 1001656 | They had not finished. Both simulate a flood: at 101 nodes, and during a long partition of 39. | The first passes at 0.7.0. The second was stopped after 10 minutes with full tracing, while its simulated time still advanced. |
+| M76 | A restarted sender could not tell which update a pruned carrier held. | Fixed. It stores the original of each delivered carrier until that is stable. The earlier query at each delivery is gone. |
+| M45, M75 | [M45](bug-M45-catch-up-prunes-newest-update.md) needs another log format, and [M75](gap-deadline.md#returning-nodes-that-were-late) another fence. | Open. Neither was attempted again. |
+
+Options for M77, none of them built:
+
+| Option | Objection |
+|---|---|
+| Count a member with a gap over later carriers as having the link | Such members echo the reply only after an honest one that has the link. If all reports are of that kind, a signed reply would block its sender for 10 minutes instead of 1. |
+| Count them once enough members have recorded the link | Enough honest ones means 353 of 512, which is more than stability needs. It would help only small rosters. |
+| A queried member asks its own sample, and then records a gap up to the link | It is sound, but each invented link would cost a round of queries at every member with such a gap. It needs a rate limit of its own. |
