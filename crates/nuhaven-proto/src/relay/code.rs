@@ -5,12 +5,16 @@ use std::sync::LazyLock;
 use rusty_erasure::kernel::Kernels;
 use smallvec::SmallVec;
 
-use crate::prefetch::prefetch_bytes;
+use crate::prefetch::{load_value, prefetch_bytes};
 
 /// The vector kernels process a shorter rest of a shard one byte at a time.
 const STRIDE_MULTIPLE: usize = 32;
+/// The table of one coefficient in all kernels but those for GFNI, which looks up its smaller ones itself.
+const NIBBLE_TABLE_SIZE: usize = 32;
 
 static KERNELS: LazyLock<Kernels> = LazyLock::new(rusty_erasure::best_kernels);
+/// The kernels' table for each coefficient. Without GFNI, computing one takes longer than multiplying a small shard.
+static TABLES: LazyLock<Vec<u8>> = LazyLock::new(|| (KERNELS.init)(&Vec::from_iter(0..=u8::MAX)));
 /// The logarithms and the powers of the generator 2, modulo the kernels' polynomial 0x11d.
 static FIELD: ([u8; 256], [u8; 768]) = {
     let (mut logarithms, mut powers, mut value, mut exponent) = ([0; 256], [0; 768], 1_u16, 0);
@@ -106,7 +110,8 @@ impl Shards {
         result.bytes = vec![0; targets.len() * self.stride()];
         let sources = SmallVec::<[&[u8]; 32]>::from_iter(self.bytes.chunks(self.stride()).take(data_count));
         let mut outputs = SmallVec::<[&mut [u8]; 32]>::from_iter(result.bytes.chunks_mut(self.stride()));
-        (KERNELS.encode)(&(KERNELS.init)(&coefficients), &sources, &mut outputs);
+        load_value(&self.bytes[..data_count * self.stride()]);
+        (KERNELS.encode)(&gather_tables(&coefficients), &sources, &mut outputs);
         drop(outputs);
         result
     }
@@ -122,6 +127,15 @@ impl Shards {
         recovered.iter().for_each(|(index, shard)| data_shards[usize::from(index)] = shard);
         data_shards.concat()
     }
+}
+
+/// Returns what [`Kernels::init`] would.
+fn gather_tables(coefficients: &[u8]) -> Vec<u8> {
+    if KERNELS.table_bytes != NIBBLE_TABLE_SIZE {
+        return (KERNELS.init)(coefficients);
+    }
+    let (tables, _) = TABLES.as_chunks::<NIBBLE_TABLE_SIZE>();
+    Vec::from_iter(coefficients.iter().map(|&coefficient| tables[usize::from(coefficient)])).into_flattened()
 }
 
 #[cfg(test)]
