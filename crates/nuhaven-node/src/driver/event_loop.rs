@@ -219,6 +219,8 @@ impl EventLoop {
         let deadline = now.monotonic + MAX_RECEIVE_TIME;
         while endpoint.receive(now.monotonic, |peer, class, bytes| protocol.handle_packet(*now, peer, class, bytes)) {
             *now = clock.now();
+            // Otherwise the pacer's credit would expire unused, and the peers would wait for their reports.
+            endpoint.flush(now.monotonic);
             if now.monotonic >= deadline {
                 return true;
             }
