@@ -42,6 +42,6 @@ pub mod version;
 mod votes;
 pub mod wire;
 
-pub use relay::{code, topology, unit};
+pub use relay::{code, pause, topology, unit};
 
 pub use config::MAX_OUTBOX_MESSAGES;

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
 use crate::arrival::Arrival;
 use crate::member_table::MemberTable;
 use crate::message::{Header, Message};
@@ -29,6 +32,8 @@ pub struct HeaderArrival {
 
 pub struct Payloads {
     verifier: Box<dyn Verifier>,
+    /// Draws the offers that are verified.
+    rng: ChaCha12Rng,
     arrivals: Vec<Arrival>,
     header_arrivals: Vec<HeaderArrival>,
     offers: Vec<OfferArrival>,
@@ -41,9 +46,11 @@ pub struct Payloads {
 }
 
 impl Payloads {
-    pub fn new(verifier: Box<dyn Verifier>) -> Self {
+    /// `seed` must be secret.
+    pub fn new(verifier: Box<dyn Verifier>, seed: [u8; 32]) -> Self {
         Self {
             verifier,
+            rng: ChaCha12Rng::from_seed(blake3::derive_key("nuhaven 1 verified offers", &seed)),
             arrivals: Vec::new(),
             header_arrivals: Vec::new(),
             offers: Vec::new(),
@@ -109,7 +116,9 @@ impl Payloads {
     }
 
     /// Drops the copy of the second root, and further attempts for the same slot, which the queue would not charge.
-    pub fn push_offer(&mut self, arrival: OfferArrival) {
+    /// The signature of any other is verified with `probability`.
+    pub fn push_offer(&mut self, mut arrival: OfferArrival, probability: f64) {
+        arrival.offer.is_unverified = !self.rng.random_bool(probability);
         let has_same_slot =
             |offer: &CheckedOffer| offer.description.descriptor.first == arrival.offer.description.descriptor.first;
         let is_copy = |other: &OfferArrival| {
@@ -120,7 +129,7 @@ impl Payloads {
         }
     }
 
-    /// Returns the offers that [`Self::verify_batch`] has found valid.
+    /// Returns the offers that [`Self::verify_batch`] has not rejected.
     pub fn take_verified_offers(&mut self) -> Vec<CheckedOffer> {
         std::mem::take(&mut self.verified_offers)
     }
@@ -158,17 +167,11 @@ impl Payloads {
         let items = distinct().map(|(arrival, header)| (arrival.signing_key, header));
         let items = items.chain(originals.iter().map(|(key, header)| (*key, header)));
         let items = items.map(|(key, header)| SignedId::from_header(key, header));
-        let items = Vec::from_iter(items.chain(self.offers.iter().map(|arrival| arrival.signed_id)));
+        let offers = self.offers.iter().filter(|arrival| !arrival.offer.is_unverified);
+        let items = Vec::from_iter(items.chain(offers.map(|arrival| arrival.signed_id)));
         let mut validities = self.verifier.verify_signed_ids(&items);
-        let offer_validities = validities.split_off(items.len() - self.offers.len());
-        for (OfferArrival { peer, offer, .. }, is_valid) in self.offers.drain(..).zip(offer_validities) {
-            if is_valid {
-                self.verified_offers.push(offer);
-            } else {
-                self.banned_until[peer] = now + FORGERY_BAN;
-                self.invalid_offer_count += 1;
-            }
-        }
+        let offer_validities = validities.split_off(copies.len() + originals.len());
+        self.filter_offers(now, offer_validities);
         let mut origin_validities = validities.split_off(copies.len()).into_iter();
         let mut results = vec![false; arrivals.len()];
         for (copies, is_valid) in copies.iter().zip(validities) {
@@ -180,6 +183,21 @@ impl Payloads {
             arrival.culprit.into_iter().for_each(|culprit| self.ban_peer(now, culprit));
         }
         arrivals.into_iter().zip(results)
+    }
+
+    /// Keeps the valid offers, and the unverified ones of the peers without an invalid one. `validities` are those of the others.
+    fn filter_offers(&mut self, now: Duration, validities: Vec<bool>) {
+        let mut validities = validities.into_iter();
+        self.offers.retain(|OfferArrival { peer, offer, .. }| {
+            let is_forged = !offer.is_unverified && validities.next() == Some(false);
+            if is_forged {
+                self.banned_until[*peer] = now + FORGERY_BAN;
+                self.invalid_offer_count += 1;
+            }
+            !is_forged
+        });
+        let is_kept = |arrival: &OfferArrival| !arrival.offer.is_unverified || now >= self.banned_until[arrival.peer];
+        self.verified_offers.extend(self.offers.drain(..).filter(is_kept).map(|arrival| arrival.offer));
     }
 
     /// Verifies one header from `peer` outside the batch.

@@ -1,5 +1,8 @@
 //! A node that falls behind follows without voting, and votes again when it has caught up or is needed.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use nuhaven_harness::simulator::{Action, DiskSpeed, Options, Simulation, Throttle};
 use nuhaven_proto::engine::Mode;
 use nuhaven_proto::types::Class;
@@ -46,6 +49,32 @@ fn check_throttled_node(throttle: Throttle) {
 #[test]
 fn node_without_cpu_follows_and_delays_no_other() {
     check_throttled_node(Throttle::Cpu(0.008));
+}
+
+#[test]
+fn follower_without_cpu_gets_whole_messages_until_it_votes_again() {
+    let mut scenario = parse_scenario("--nodes 12 --rate 1000 --payload-size 1024 --duration 10");
+    scenario.publications.iter_mut().for_each(|publication| publication.node = 1);
+    let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
+    let forwarded_count = Arc::new(AtomicUsize::new(0));
+    let counter = forwarded_count.clone();
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        if packet.class == Class::Push && packet.sender.index() != 1 {
+            assert_eq!(packet.receiver.index(), 0);
+            counter.fetch_add(1, Relaxed);
+        }
+        true
+    })));
+    simulation.apply_at(1000, Action::SetThrottle(vec![0], Some(Throttle::Cpu(0.025))));
+    simulation.apply_at(5000, Action::SetThrottle(vec![0], None));
+    let counters = simulation.get_engine(0).get_counters();
+    let count = forwarded_count.load(Relaxed);
+    assert!(count > 2000 && counters.pulled_messages < 500, "{count} forwarded messages, {counters:?}");
+    wait_for_mode(&mut simulation, 0, Mode::Voting, 4000);
+    simulation.run_until_ms(9000);
+    let count = forwarded_count.load(Relaxed);
+    simulation.assert_all_delivered();
+    assert_eq!(forwarded_count.load(Relaxed), count);
 }
 
 #[test]

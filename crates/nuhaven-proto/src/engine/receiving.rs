@@ -52,10 +52,12 @@ impl Engine {
             Class::Pull => {
                 self.requester.handle_response(now, peer, reference.slot, bytes.len()) || self.is_missing(reference)
             }
-            // A member that passes on another's message pays for the signature check.
+            // A member that passes on another's message unasked pays for the signature check.
             _ => {
                 self.relay.has_room(now, self.get_share(header))
-                    && (peer == reference.slot.sender || self.try_charge(peer, Allowances::SIGNATURE_COST))
+                    && (peer == reference.slot.sender
+                        || self.relay.try_charge_push(now, peer, bytes.len())
+                        || self.try_charge(peer, Allowances::SIGNATURE_COST))
             }
         };
         self.admit_message(peer, class, Some(peer), message, is_accepted);
@@ -192,7 +194,7 @@ impl Engine {
         for (arrival, is_valid) in self.payloads.verify_batch(self.now.monotonic) {
             if !is_valid {
                 self.counters.invalid_signatures += 1;
-            } else if arrival.class == Class::Push {
+            } else if arrival.class == Class::Push && !self.is_forwarded(&arrival) {
                 let share = self.get_share(arrival.message.header());
                 self.counters.duplicate_messages +=
                     u64::from(!self.relay.accept_push(self.now.monotonic, arrival, share));
@@ -200,6 +202,11 @@ impl Engine {
                 self.store_arrival(&arrival);
             }
         }
+    }
+
+    /// A message that a partner pushes instead of shards has had its turn in the fair queues, like a decoded one.
+    fn is_forwarded(&self, Arrival { peer, message, .. }: &Arrival) -> bool {
+        *peer != message.header().slot().sender && self.relay.has_requested_pushes(self.now.monotonic, *peer)
     }
 
     pub(super) fn store_arrival(&mut self, &Arrival { peer, class, signing_key, ref message, .. }: &Arrival) {
@@ -249,6 +256,8 @@ impl Engine {
         }
         if class != Class::Shard {
             self.ban_liars(message);
+        } else if is_new {
+            self.relay.forward_message(now, message);
         }
         *match admission {
             Admission::Refused => &mut self.counters.refused_messages,

@@ -15,7 +15,7 @@ use crate::relay::unit::Unit;
 use crate::relay::{CheckedOffer, DecodedUnit};
 use crate::types::{MemberId, SendQueues};
 use crate::verify::SignedId;
-use crate::wire::{Descriptor, Offer, Packet};
+use crate::wire::{Descriptor, Offer};
 
 /// So many of a batch's corrupt units are pulled from their senders. One honest sender's shows all partners that lie.
 const MAX_CORRUPT_PULLS: usize = 2;
@@ -28,6 +28,9 @@ impl Engine {
 
     /// Drops an offer that is known or not admitted before it costs a signature check.
     pub(super) fn handle_offer(&mut self, peer: MemberId, bytes: Bytes) {
+        if !self.relay.needs_offers(self.now.monotonic) {
+            return;
+        }
         let Some(offer) = Offer::decode(&bytes) else {
             self.counters.malformed_packets += 1;
             return;
@@ -48,15 +51,14 @@ impl Engine {
             return;
         };
         let (quota, roster) = (self.get_quota(first.sender), self.rosters.current().roster());
-        if self.relay.has_room(now, self.relay.get_unit_share(roster, &descriptor))
+        let share = self.relay.get_unit_share(roster, &descriptor);
+        if self.relay.has_room(now, share)
             && self.broadcast.has_window_room(first, signing_key)
             && self.offer_usage.get_quota_delay(now, first.sender, &quota, MAX_BORROWED_DAYS).is_none()
         {
-            self.payloads.push_offer(OfferArrival {
-                peer,
-                signed_id: SignedId { key: signing_key, id, signature },
-                offer,
-            });
+            let probability = self.relay.get_verification_probability(now, &offer, share);
+            let signed_id = SignedId { key: signing_key, id, signature };
+            self.payloads.push_offer(OfferArrival { peer, signed_id, offer }, probability);
             if self.payloads.is_full() {
                 self.accept_arrivals();
             }
@@ -89,14 +91,10 @@ impl Engine {
         let headers = units.iter().flat_map(|decoded| &decoded.unit.messages).map(Message::header);
         headers.clone().for_each(|header| self.usage.prefetch_account(header.slot().sender));
         self.broadcast.prefetch_arrivals(headers);
-        for DecodedUnit { unit, regenerated, last_stripe, .. } in &units {
+        for DecodedUnit { unit, is_signed, last_stripe, .. } in &units {
             for message in &unit.messages {
                 self.decoding_observer.iter().for_each(|observer| _ = observer.send(message.clone()));
-                self.handle_decoded_message(
-                    self.relay.get_source(*last_stripe),
-                    message.clone(),
-                    regenerated.is_none(),
-                );
+                self.handle_decoded_message(self.relay.get_source(*last_stripe), message.clone(), *is_signed);
             }
         }
         // No sender is charged for a unit that partners have invented, or have made of its earlier messages.
@@ -145,6 +143,7 @@ impl Engine {
                 (self.rosters.current().roster(), self.publisher.key(), &mut self.output.transmits);
             if let Some(offer) = self.relay.inject_messages(now, roster, key, messages, nonce, room, transmits) {
                 self.accept_offer(offer, queues);
+                messages.iter().for_each(|message| self.relay.forward_message(now, message));
             }
             self.timers.active_at = now;
         }
@@ -160,9 +159,15 @@ impl Engine {
         self.relay.adapt_to_network(repair_delay, sample, |member| self.liveness.is_responsive(now, member));
         // While pulls are the bottleneck, shards would take their link and CPU, and a pulled message costs less of both.
         let has_backlog = self.requester.has_backlog(now) || self.broadcast.is_full_of_later_messages();
-        // The quorum may need a node that votes, and nobody pulls a message without votes.
-        if self.following.is_following() && has_backlog {
-            self.relay.poll_pause(now).into_iter().for_each(|source| self.send_packet(source, &Packet::PauseShards));
+        let needs_pushes = self.following.is_short_of_cpu() && !self.broadcast.is_full_of_later_messages();
+        let request = match self.following.is_following() {
+            true if needs_pushes || has_backlog => self.relay.poll_pause(now, needs_pushes),
+            true if !self.relay.has_replaced_shards(now) => None,
+            // The quorum may need a node that votes, and nobody pulls a message without votes.
+            _ => self.relay.poll_resume(now),
+        };
+        if let Some(packet) = request {
+            self.relay.sources().to_vec().into_iter().for_each(|source| self.send_packet(source, &packet));
         }
     }
 }

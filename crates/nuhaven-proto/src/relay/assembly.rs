@@ -59,6 +59,8 @@ pub struct DecodedUnit {
     pub unit: Unit,
     /// Present if no signed offer has arrived: the description, and this node's shard.
     pub regenerated: Option<(Description, Bytes)>,
+    /// Whether a verified offer makes its sender answer for its content.
+    pub is_signed: bool,
     /// The stripe of the shard that has completed it.
     pub last_stripe: usize,
 }
@@ -94,6 +96,8 @@ struct Entry {
     state: State,
     /// Present once this node has its own shard to relay.
     description: Option<Description>,
+    /// A root may have forged that description.
+    is_unverified: bool,
     /// Since when that shard waits in the fair queue, as those of the partners probably do.
     queued_at: Option<Duration>,
     /// A unit outlasts the turn of that shard by half a lifetime, for the shards of the partners.
@@ -154,7 +158,7 @@ impl Collection {
 impl Entry {
     fn new(state: State) -> Self {
         let (description, queued_at, kept_until, has_waited, stripe_mask, requests) = Default::default();
-        Self { state, description, queued_at, kept_until, has_waited, stripe_mask, requests }
+        Self { state, is_unverified: false, description, queued_at, kept_until, has_waited, stripe_mask, requests }
     }
 
     fn has_majority(&self, stripe_count: usize) -> bool {
@@ -257,6 +261,10 @@ impl Assembly {
             self.described.insert((description.descriptor.last(), key));
             self.changed.extend(entry.has_work(key, self.contributions.live_count(), &self.layout).then_some(key));
         }
+    }
+
+    pub fn mark_unverified(&mut self, key: UnitKey) {
+        self.units.entry(key).and_modify(|entry| entry.is_unverified = true);
     }
 
     pub fn record_turn(&mut self, now: Duration, key: UnitKey) {
@@ -400,6 +408,7 @@ impl Assembly {
                 continue;
             };
             let descriptor = entry.description.map(|description| description.descriptor);
+            let is_signed = descriptor.is_some() && !entry.is_unverified;
             let unit = Unit::decode(&collection.shards, key.data_shard_count);
             let regenerated =
                 unit.as_ref().filter(|_| descriptor.is_none()).and_then(|unit| self.confirm_label(key, unit));
@@ -409,7 +418,13 @@ impl Assembly {
             };
             if let Some(unit) = unit.filter(is_valid) {
                 self.store_content(now, key, &unit.content);
-                decoded_units.push(DecodedUnit { key, unit, regenerated, last_stripe: get_stripe(last_index) });
+                decoded_units.push(DecodedUnit {
+                    key,
+                    unit,
+                    regenerated,
+                    is_signed,
+                    last_stripe: get_stripe(last_index),
+                });
             } else if let Some(Entry { state: State::Collecting(collection), .. }) = self.units.get_mut(&key) {
                 collection.pulled_messages = Some(Vec::new());
                 self.events.extend(descriptor.map(Event::Corrupt));
@@ -488,7 +503,7 @@ impl Assembly {
         let unit = Unit::new(&std::mem::take(messages), descriptor.nonce, key.data_shard_count);
         // Otherwise the sender has signed shards that form no code word, or other messages.
         if self.confirm_label(key, &unit).is_none() {
-            return (unit.descriptor == descriptor).then_some(Liars::Sender);
+            return (unit.descriptor == descriptor && !self.units[&key].is_unverified).then_some(Liars::Sender);
         }
         let State::Collecting(collection) = &self.units[&key].state else { return None };
         let false_shards =

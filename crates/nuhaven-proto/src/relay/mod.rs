@@ -10,6 +10,7 @@
 //! | `code`, `unit` | The erasure code, and what a sender signs |
 //! | `assembly`, `contributions` | Decodes and repairs units; tracks which partners relay |
 //! | `partners` | Sends shards, and sheds them on a full uplink |
+//! | `pause` | What a follower gets instead of shards |
 //! | `injector` | Sends this node's own messages again |
 
 mod assembly;
@@ -17,6 +18,7 @@ pub mod code;
 mod contributions;
 mod injector;
 mod partners;
+pub mod pause;
 #[cfg(test)]
 mod retry_tests;
 pub mod topology;
@@ -28,19 +30,22 @@ pub use assembly::DecodedUnit;
 use assembly::{Assembly, Event, Layout, Liars};
 use bytes::Bytes;
 pub use injector::{Injector, Spread};
-use partners::{PAUSE_TIME, Partners, Uplink};
+use partners::{Partners, Uplink};
+use pause::Pause;
 use topology::Topology;
 use unit::{Description, Unit};
 
 use crate::arrival::Arrival;
 use crate::config::Limits;
-use crate::flow::{Bucket, FairQueue, Outlet, Rate, Share, Timer};
+use crate::flow::{Bucket, FairQueue, Outlet, Rate, Share};
 use crate::keys::NodeKey;
 use crate::member_table::MemberTable;
 use crate::message::Message;
 use crate::roster::Roster;
 use crate::types::{Class, FederationId, MemberId, SendQueues, Slot, Transmit};
-use crate::wire::{Descriptor, MAX_STRIPE_COUNT, MIN_DATA_SHARD_COUNT, Offer, ShardEntries, ShardEntry, UnitKey};
+use crate::wire::{
+    Descriptor, MAX_STRIPE_COUNT, MIN_DATA_SHARD_COUNT, Offer, Packet, ShardEntries, ShardEntry, UnitKey,
+};
 
 /// In a network with one member per stripe, a sender saves a hop by pushing to everybody. That may use this share of its
 /// uplink, up to [`MAX_DIRECT_RATE`].
@@ -52,14 +57,21 @@ const MAX_OWN_QUEUE_SECONDS: f64 = 0.2;
 /// The undecoded shards of all stripes may take this time of the budget, and at least [`MIN_HELD_BYTES`].
 const HELD_SECONDS: f64 = 2.0;
 const MIN_HELD_BYTES: usize = 20 << 20;
+/// An offer that only this node's partners get is verified with a probability of its cost over this one. That is what a root
+/// can expect to forge before its ban.
+const ALWAYS_VERIFIED_COST: f64 = 32768.0;
+/// Every offer of a sender with this rank is verified, so forgeries leave it the rest of its credit.
+const ALWAYS_VERIFIED_RANK: f64 = 0.5;
 
-/// An offer that this node may relay once its signature is verified.
+/// An offer that this node may relay once its signature is verified, or is not drawn for that.
 pub struct CheckedOffer {
     pub key: UnitKey,
     pub description: Description,
     shard: Bytes,
     /// The encoded offer, if this node is one of its roots.
     root_packet: Option<Bytes>,
+    /// Its signature is skipped, so it proves nothing against its sender.
+    pub is_unverified: bool,
 }
 
 enum Item {
@@ -103,7 +115,8 @@ pub struct Relay {
     /// The position in the topology's members at which the last push has ended. The retries of the oldest message have the
     /// second one, so that other pushes do not make them skip members.
     push_positions: [usize; 2],
-    pause_timer: Timer,
+    /// What this node has last requested from its sources.
+    own_pause: Pause,
     has_new_items: bool,
     /// A node that has fallen behind relays nothing.
     pub is_behind: bool,
@@ -135,7 +148,7 @@ impl Relay {
             leaves: MemberTable::default(),
             direct_bucket: Bucket::default(),
             push_positions: [0; 2],
-            pause_timer: Timer::default(),
+            own_pause: Pause::default(),
             has_new_items: false,
             is_behind: false,
             counters: RelayCounters::default(),
@@ -170,6 +183,11 @@ impl Relay {
 
     pub fn is_recipient(&self, member: MemberId) -> bool {
         self.is_relay() && self.partners.is_recipient(member)
+    }
+
+    /// By stripe. That of this node's stripe is this node.
+    pub fn sources(&self) -> &[MemberId] {
+        self.partners.sources()
     }
 
     pub fn get_source(&self, stripe: usize) -> MemberId {
@@ -258,8 +276,16 @@ impl Relay {
         let roots = self.topology.get_roots(offer.descriptor.nonce, offer.stripe.into());
         // A root passes on any copy, or the other root could stop it by sending to it alone.
         let root_packet = roots.contains(&self.member_id).then_some(packet);
-        ((is_from_sender || roots.contains(&peer)) && !self.assembly.is_described(key))
-            .then_some((CheckedOffer { key, description, shard: offer.shard, root_packet }, signed_hash))
+        ((is_from_sender || roots.contains(&peer)) && !self.assembly.is_described(key)).then_some((
+            CheckedOffer { key, description, shard: offer.shard, root_packet, is_unverified: false },
+            signed_hash,
+        ))
+    }
+
+    /// Returns the probability with which the signature of `offer` must be verified. A root answers for what it passes on.
+    pub fn get_verification_probability(&self, now: Duration, offer: &CheckedOffer, share: Share) -> f64 {
+        let is_required = offer.root_packet.is_some() || self.queue.get_rank(now, share) >= ALWAYS_VERIFIED_RANK;
+        if is_required { 1.0 } else { (share.cost / ALWAYS_VERIFIED_COST).min(1.0) }
     }
 
     /// While the first attempt is queued, a retry would only take a second turn.
@@ -272,7 +298,7 @@ impl Relay {
     pub fn accept_offer(
         &mut self,
         now: Duration,
-        CheckedOffer { key, description, shard, mut root_packet }: CheckedOffer,
+        CheckedOffer { key, description, shard, mut root_packet, is_unverified }: CheckedOffer,
         share: Share,
         queues: &dyn SendQueues,
         transmits: &mut Vec<Transmit>,
@@ -288,6 +314,9 @@ impl Relay {
             send_to_stripe(&self.topology, self.member_id, description.descriptor.nonce, &packet, transmits);
         }
         self.assembly.describe_unit(now, key, description, &shard);
+        if is_unverified {
+            self.assembly.mark_unverified(key);
+        }
         let byte_count = shard.len() + Offer::MAX_OVERHEAD;
         let item = Item::Shard {
             key,
@@ -307,7 +336,7 @@ impl Relay {
         let (description, shard) =
             regenerated.filter(|_| self.assembly.is_decoded(key) && !self.assembly.is_described(key))?;
         self.counters.regenerated_shards += 1;
-        Some(CheckedOffer { key, description, shard, root_packet: None })
+        Some(CheckedOffer { key, description, shard, root_packet: None, is_unverified: false })
     }
 
     /// Queues a verified message that was pushed whole. Returns false for a further copy.
@@ -501,13 +530,71 @@ impl Relay {
         self.leaves[member] = is_leaf;
     }
 
-    pub fn handle_pause(&mut self, now: Duration, peer: MemberId) {
-        self.partners.pause_recipient(now, peer);
+    /// `stripe_mask` is that of [`Pause::new`].
+    pub fn handle_pause(&mut self, now: Duration, peer: MemberId, stripe_mask: u32) {
+        let is_valid = Pause::is_mask_valid(stripe_mask, self.topology.stripe_count());
+        let requested = Pause::new(now, if is_valid { stripe_mask } else { 0 });
+        self.partners.get_pause(peer).into_iter().for_each(|pause| *pause = requested);
     }
 
-    /// Returns the sources that are to be asked now to pause their shards, or to continue the pause.
-    pub fn poll_pause(&mut self, now: Duration) -> Vec<MemberId> {
-        if self.pause_timer.try_fire(now, PAUSE_TIME / 2) { self.partners.sources().to_vec() } else { Vec::new() }
+    pub fn handle_resume(&mut self, now: Duration, peer: MemberId) {
+        self.partners.get_pause(peer).into_iter().for_each(|pause| pause.resume_shards(now));
+    }
+
+    /// Returns the packet that starts or renews this node's pause at its sources, if one is due.
+    pub fn poll_pause(&mut self, now: Duration, needs_pushes: bool) -> Option<Packet> {
+        let stripe_mask = if needs_pushes { self.choose_pushing_stripes() } else { 0 };
+        self.own_pause.needs_request(now, stripe_mask).then(|| {
+            self.own_pause = Pause::new(now, stripe_mask);
+            if stripe_mask == 0 { Packet::PauseShards } else { Packet::ReplaceShards(stripe_mask) }
+        })
+    }
+
+    /// Returns the packet that ends this node's pause at its sources, if it has one.
+    pub fn poll_resume(&mut self, now: Duration) -> Option<Packet> {
+        let was_paused = self.own_pause.is_active(now);
+        self.own_pause.resume_shards(now);
+        was_paused.then_some(Packet::ResumeShards)
+    }
+
+    /// Returns the stripes whose sources relay, or all if those are too few.
+    fn choose_pushing_stripes(&self) -> u32 {
+        let to_mask = |is_selected: &dyn Fn(MemberId) -> bool| -> u32 {
+            let sources = self.sources().iter().enumerate();
+            sources.map(|(stripe, &source)| u32::from(source != self.member_id && is_selected(source)) << stripe).sum()
+        };
+        Some(to_mask(&|source| !self.leaves[source]) & self.assembly.contributions.live_mask())
+            .filter(|&stripe_mask| Pause::is_mask_valid(stripe_mask, self.topology.stripe_count()))
+            .unwrap_or_else(|| to_mask(&|_| true))
+    }
+
+    /// Returns whether this node relays offers, or expects the shards that they describe.
+    pub fn needs_offers(&self, now: Duration) -> bool {
+        self.is_relay() || !self.own_pause.is_active(now)
+    }
+
+    /// Passes a new, verified message on to the paused recipients that expect it from this node.
+    pub fn forward_message(&mut self, now: Duration, message: &Message) {
+        if self.is_relay() {
+            self.partners.push_message(now, self.assembly.layout.own_stripe, message);
+        }
+    }
+
+    /// Returns whether this node has requested whole messages from its sources.
+    pub fn has_replaced_shards(&self, now: Duration) -> bool {
+        self.own_pause.has_pushes(now)
+    }
+
+    pub fn has_requested_pushes(&self, now: Duration, peer: MemberId) -> bool {
+        self.has_replaced_shards(now) && self.is_source(peer)
+    }
+
+    /// Returns whether this node has requested pushes from `peer`, and one of `message_size` is within its share.
+    pub fn try_charge_push(&mut self, now: Duration, peer: MemberId, message_size: usize) -> bool {
+        let cost = self.limits.get_cost(message_size) * self.topology.stripe_count() as f64;
+        let is_requested = self.has_requested_pushes(now, peer);
+        let bucket = is_requested.then(|| self.partners.get_intake_bucket(now, &self.limits, peer)).flatten();
+        bucket.map(|bucket| bucket.add(cost, f64::INFINITY)).is_some()
     }
 
     /// Adapts the repair delay, and the code to the share of `sample` that is responsive and relays.

@@ -3,9 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
+
+use super::pause::Pause;
 use super::topology::Topology;
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
+use crate::message::Message;
 use crate::types::{Class, MAX_PACKET_SIZE, MemberId, SendQueues, Transmit};
 use crate::wire::{MAX_DATA_SHARD_COUNT, MAX_STRIPE_COUNT, ShardEntry, ShardPackets, UnitKey};
 
@@ -16,13 +20,14 @@ const RECIPIENT_QUEUE_SECONDS: f64 = 0.8;
 /// A partner may send this multiple of the budget, as the cost of the units of its shards and requests: one shard per
 /// round, and a request for each after the first.
 const INTAKE_FACTOR: f64 = 5.0;
-pub const PAUSE_TIME: Duration = Duration::from_secs(1);
 
 struct Recipient {
     member: MemberId,
     /// Its stripe, unless the link is one-way.
     source_stripe: Option<usize>,
-    paused_until: Duration,
+    pause: Pause,
+    /// The whole messages for it, during its pause.
+    pushes: Vec<Bytes>,
 }
 
 /// The measure of the uplink's backlog for all decisions of the relay.
@@ -66,7 +71,8 @@ impl Partners {
         let create_recipient = |member| Recipient {
             member,
             source_stripe: sources.iter().position(|&source| source == member),
-            paused_until: Duration::ZERO,
+            pause: Pause::default(),
+            pushes: Vec::new(),
         };
         let recipients = topology.list_recipients(member_id).into_iter().map(create_recipient).collect();
         let (intake_buckets, shards, responses, requests, skipped_count) = Default::default();
@@ -92,9 +98,16 @@ impl Partners {
         bucket.try_take(now, Rate::new(rate, rate), 0.0).then_some(bucket)
     }
 
-    pub fn pause_recipient(&mut self, now: Duration, member: MemberId) {
-        for recipient in self.recipients.iter_mut().filter(|recipient| recipient.member == member) {
-            recipient.paused_until = now + PAUSE_TIME;
+    /// Returns `None` unless `member` is a recipient.
+    pub fn get_pause(&mut self, member: MemberId) -> Option<&mut Pause> {
+        self.recipients.iter_mut().find(|recipient| recipient.member == member).map(|recipient| &mut recipient.pause)
+    }
+
+    /// Keeps `message` for the recipients that have assigned it to `own_stripe`.
+    pub fn push_message(&mut self, now: Duration, own_stripe: usize, message: &Message) {
+        let slot = message.header().slot();
+        for recipient in self.recipients.iter_mut().filter(|other| other.pause.is_assigned(now, own_stripe, slot)) {
+            recipient.pushes.push(message.bytes().clone());
         }
     }
 
@@ -127,7 +140,8 @@ impl Partners {
             transmits.extend(packets.into_packets().map(|bytes| Transmit { peer, class: Class::Shard, bytes }));
         }
         let shards = Vec::from_iter(std::mem::take(&mut self.shards).into_packets());
-        if shards.is_empty() && self.responses.is_empty() {
+        let has_pushes = self.recipients.iter().any(|recipient| !recipient.pushes.is_empty());
+        if shards.is_empty() && self.responses.is_empty() && !has_pushes {
             return;
         }
         let stripe_rate = limits.budget_rate * MAX_STRIPE_COUNT as f64
@@ -140,18 +154,24 @@ impl Partners {
         for (is_live, max_load) in [(true, 1.5), (false, 0.0)] {
             let is_selected =
                 |stripe: Option<usize>| is_live == stripe.is_none_or(|stripe| live_mask >> stripe & 1 == 1);
-            for recipient in self.recipients.iter().filter(|recipient| is_selected(recipient.source_stripe)) {
-                let (peer, responses) = (recipient.member, self.responses.remove(&recipient.member));
-                if (shards.is_empty() && responses.is_none()) || now < recipient.paused_until {
+            for recipient in self.recipients.iter_mut().filter(|recipient| is_selected(recipient.source_stripe)) {
+                let (peer, pause, pushes) = (recipient.member, recipient.pause, std::mem::take(&mut recipient.pushes));
+                // Pushes take the place of repairs, so a recipient can still at most triple what it gets.
+                let responses =
+                    self.responses.remove(&peer).filter(|_| !pause.is_active(now) && !pause.has_pushes(now));
+                let shards = if pause.is_active(now) { &[] } else { &shards[..] };
+                if shards.is_empty() && responses.is_none() && pushes.is_empty() {
                     continue;
                 }
                 if uplink.get_load() > max_load || queues.get_queued_bytes(peer) >= max_queued_bytes {
                     self.skipped_count += 1;
                     continue;
                 }
-                for bytes in responses.into_iter().flat_map(ShardPackets::into_packets).chain(shards.iter().cloned()) {
+                let packets = responses.into_iter().flat_map(ShardPackets::into_packets).chain(shards.iter().cloned());
+                let packets = packets.map(|bytes| (Class::Shard, bytes));
+                for (class, bytes) in packets.chain(pushes.into_iter().map(|bytes| (Class::Push, bytes))) {
                     uplink.backlog += bytes.len();
-                    transmits.push(Transmit { peer, class: Class::Shard, bytes });
+                    transmits.push(Transmit { peer, class, bytes });
                 }
             }
         }

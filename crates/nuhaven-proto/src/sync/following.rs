@@ -23,6 +23,8 @@ const BACKOFF_FACTOR: u32 = 8;
 const LATE_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// Voting takes about twice the CPU of following, so a follower does not try it for this long after such a batch.
 const LATE_BATCH_MEMORY: Duration = Duration::from_secs(3);
+/// Shards cost less than votes, and failing with them needs no merged frames, so a follower first tries those for this long.
+const SHARD_TRIAL_TIME: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +47,8 @@ pub struct Following {
     decided_at: Duration,
     /// The transit delay, and when it was last below [`CAUGHT_UP_LAG`].
     transit_delay: (Duration, Duration),
+    /// It is renewed by each batch that has waited for the CPU.
+    short_of_cpu_until: Duration,
     backoff: Duration,
     /// While following, the earliest return; otherwise the time at which the backoff resets.
     deadline: Duration,
@@ -66,6 +70,7 @@ impl Following {
             decision_times: Median::default(),
             decided_at: now,
             transit_delay: (Duration::ZERO, now),
+            short_of_cpu_until: Duration::ZERO,
             backoff: Duration::ZERO,
             deadline: now,
             periods: (Default::default(), now),
@@ -84,6 +89,11 @@ impl Following {
         is_behind || self.transit_delay.0.max(sync_delay) >= CAUGHT_UP_LAG
     }
 
+    /// Returns whether this node has fallen behind while running, and a batch has lately waited for the CPU.
+    pub fn is_short_of_cpu(&self) -> bool {
+        self.is_following && self.start_count > 0 && self.updated_at < self.short_of_cpu_until
+    }
+
     /// Returns the median time from arrival to decision, or zero if this node has decided nothing lately.
     pub fn get_decision_time(&self, now: Duration) -> Duration {
         self.decision_times.compute().filter(|&time| now < self.decided_at + time.min(MIN_LAG)).unwrap_or_default()
@@ -99,8 +109,11 @@ impl Following {
         // The socket is emptied for each batch, so its latest frames do not show how long the others have waited.
         let is_busy = received_count >= std::mem::replace(&mut self.received_count, received_count) + MIN_BACKLOG;
         let delay = if is_busy { frame_delay.max(now - self.updated_at) } else { frame_delay };
-        if is_busy && now >= self.updated_at + LATE_BATCH_INTERVAL && self.is_following && self.start_count > 0 {
-            self.deadline = self.deadline.max(now + LATE_BATCH_MEMORY);
+        if is_busy && now >= self.updated_at + LATE_BATCH_INTERVAL {
+            self.short_of_cpu_until = now + LATE_BATCH_MEMORY - SHARD_TRIAL_TIME;
+            if self.is_following && self.start_count > 0 {
+                self.deadline = self.deadline.max(now + LATE_BATCH_MEMORY);
+            }
         }
         // The time of a pause does not count.
         let since = self.transit_delay.1 + (now - self.updated_at).saturating_sub(TRANSIT_DELAY_TIME / 2);
@@ -223,9 +236,10 @@ mod tests {
             *progress = Progress { pushed_count: count, reported_count: count, delivered_count: count };
             following.set_transit_delay(*now, Duration::ZERO, count);
             following.update(*now, *progress, Duration::from_millis(900), true);
-            assert!(following.is_following());
+            assert!(following.is_following() && following.is_short_of_cpu());
         }
-        assert!(!observer.run(3100, 20, 20));
+        assert!(observer.run(2100, 20, 20) && !observer.following.is_short_of_cpu());
+        assert!(!observer.run(1000, 20, 20));
     }
 
     #[test]

@@ -79,6 +79,10 @@ pub enum Packet {
     StabilityReports(Vec<ChainReport>),
     Receipt(ReceiptPacket),
     State(Box<crate::current_state::StatePacket>),
+    /// Like `PauseShards`, but the partners whose stripes are in this mask push their share of the whole messages.
+    ReplaceShards(u32),
+    /// Ends a pause early.
+    ResumeShards,
     /// Any kind of a later release. Its content is not read.
     #[serde(other)]
     Unknown,

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use nuhaven_net::{Config, Endpoint, UdpSocket};
 use nuhaven_proto::config::choose_tag_size;
+use nuhaven_proto::pause::Pause;
 use nuhaven_proto::sample::Sample;
 use nuhaven_proto::types::{Class, MemberId, Transmit};
 use nuhaven_proto::wire::{
@@ -52,6 +53,9 @@ pub struct SimulatedPeer {
     /// The units that are on their way through this member to the node, and the first unit that is not yet.
     unrelayed: Vec<usize>,
     next_unit: usize,
+    /// The node's last request, and the first message that has not been considered for a push.
+    pause: Pause,
+    next_message: usize,
     /// The timers of roles that this member does not have are never due.
     frame_timer: Timer,
     push_timer: Timer,
@@ -90,6 +94,8 @@ pub fn create_peers(traffic: &Traffic, mtu: usize) -> Result<Vec<SimulatedPeer>>
             voter: Voter::new(roster.members.len()),
             unrelayed: Vec::new(),
             next_unit: 0,
+            pause: Pause::default(),
+            next_message: 0,
             frame_timer: create_timer(sample.contains(member), traffic.vote_interval),
             push_timer: create_timer(relays.contains(&member), traffic.batch_interval),
             subscribe_timer: create_timer(is_subscriber, RETRY_INTERVAL),
@@ -148,7 +154,8 @@ impl SimulatedPeer {
         deadlines.fold(now + POLL_INTERVAL, Duration::min)
     }
 
-    /// A member of the node's stripe passes on the offers whose root it is, and a partner sends a shard of every unit.
+    /// A member of the node's stripe passes on the offers whose root it is, and a partner sends a shard of every unit, or
+    /// its share of the messages.
     fn relay_units(&mut self, traffic: &Traffic, time: Duration) {
         let Traffic { topology, units, node, roster, .. } = traffic;
         let stripe = topology.get_stripe(self.member).expect("every member is active");
@@ -164,11 +171,15 @@ impl SimulatedPeer {
             let (key, offer) = (units[index].key, &units[index].offers[stripe]);
             if is_root {
                 self.output.push((Class::Inject, offer.encode()));
-            } else {
+            } else if !self.pause.is_active(time) {
                 packets.push_entry(roster.version, ShardEntry { key, round: 0, shard: Some(&offer.shard) });
             }
         }
         self.output.extend(packets.into_packets().map(|bytes| (Class::Shard, bytes)));
+        let end = traffic.count_published(time.saturating_sub(traffic.get_push_delay(self.member)));
+        let decoded = traffic.messages[std::mem::replace(&mut self.next_message, end)..end].iter();
+        let assigned = decoded.filter(|other| self.pause.is_assigned(time, stripe, other.message.header().slot()));
+        self.output.extend(assigned.map(|scheduled| (Class::Push, scheduled.message.bytes().clone())));
     }
 
     fn send_packet(&mut self, packet: &Packet) {
@@ -176,6 +187,7 @@ impl SimulatedPeer {
     }
 
     fn handle_packet(&mut self, traffic: &Traffic, packet: Packet) {
+        let time = traffic.get_time().unwrap_or_default();
         match packet {
             Packet::Probe(Probe { nonce, roster, .. }) => self.send_packet(&Packet::ProbeReply(ProbeReply {
                 nonce,
@@ -190,6 +202,9 @@ impl SimulatedPeer {
             }
             Packet::MergedFrame(_) => self.subscribe_timer.due_at = Duration::MAX,
             Packet::Unsubscribe(kind) => self.voter.unsubscribe(kind),
+            Packet::PauseShards => self.pause = Pause::new(time, 0),
+            Packet::ReplaceShards(stripe_mask) => self.pause = Pause::new(time, stripe_mask),
+            Packet::ResumeShards => self.pause.resume_shards(time),
             Packet::Fence(packet) => {
                 let FencePacket::Request(SignedRequest { request, .. }) = *packet else { return };
                 let (nonce, roster_version) = (request.nonce, request.roster_version);

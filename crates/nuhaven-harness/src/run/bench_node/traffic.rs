@@ -190,6 +190,12 @@ impl Traffic {
             + self.draw_link_delay(Delay::PartnerLink, member, 0)
     }
 
+    /// Returns the time from a publication until the push of `member`, which must first decode it, reaches the node.
+    pub fn get_push_delay(&self, member: MemberId) -> Duration {
+        let root_delay = self.batch_interval + QUORUM_LINK_DELAY;
+        root_delay + QUORUM_ARRIVAL_DELAY + self.draw_link_delay(Delay::PartnerLink, member, 0)
+    }
+
     /// Returns when `member` has message `index`. The delays are those of 16 paths, each of three links.
     fn get_arrival_time(&self, member: MemberId, index: usize) -> Duration {
         self.get_root_time(index)

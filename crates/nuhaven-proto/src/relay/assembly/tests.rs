@@ -145,6 +145,23 @@ fn sender_that_signs_no_code_word_makes_no_partner_a_liar() {
 }
 
 #[test]
+fn unverified_offer_proves_nothing_against_its_sender() {
+    for is_unverified in [false, true] {
+        let [mut valid, mut corrupt] = [Fixture::new(|_| ()), Fixture::new(|shards| shards[3] = shards[4].clone())];
+        for fixture in [&mut valid, &mut corrupt] {
+            fixture.describe_unit();
+            if is_unverified {
+                fixture.assembly.mark_unverified(fixture.key);
+            }
+            fixture.insert_shards(0..31);
+        }
+        assert_eq!(valid.poll_units()[0].is_signed, !is_unverified);
+        assert!(corrupt.poll_units().is_empty());
+        assert_eq!(corrupt.find_liars(), (!is_unverified).then_some(Liars::Sender));
+    }
+}
+
+#[test]
 fn minority_of_partners_cannot_invent_a_unit() {
     let mut fixture = Fixture::new(|_| ());
     fixture.encoded = Unit::new(&create_messages(1, &[1000]), 5, 11).encode(32);
