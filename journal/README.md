@@ -15,6 +15,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 | When is history given up? | After one deadline, as an explicit gap | [gap-deadline](gap-deadline.md) |
 | Why not QUIC? | One Noise transport over UDP has fewer packets and a shorter tail | [transport](transport.md) |
 | How does a client change nodes? | With a checkpoint that is valid everywhere | [client-failover](client-failover.md) |
+| How do 3,000 members upgrade without one agreed time? | A negotiated wire version, and a roster field for what all must share | [rolling-upgrades](rolling-upgrades.md) |
 | How does "closed until further notice" outlive pruning? | The latest update of each subject has its own files and limits | [current-state](current-state.md) |
 | How are the promises checked? | By one oracle without exemptions | [oracle](oracle.md) |
 | Where does the time go at scale? | Measured by stage, at full size and in a scale model | [time-table](time-table.md) |
@@ -101,6 +102,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 Each bug has one entry, `bug-ID-title.md`, with its finder, cause, fix, test and cost. The id's letter names the area: R for rosters and keys, U for updates,
 M for gaps and stalls, N for the node and its tools, Q for subscribers and the API, V for the console, and P for performance.
 [known-issues-0.6.0](known-issues-0.6.0.md) says what became of those that release 0.6.0 left open, and [changed-tests-one-id](changed-tests-one-id.md) judges the tests that changed with them.
+[changed-tests-stripes](changed-tests-stripes.md) judges the tests that changed with the stripes, and the fixes of their review.
 For the earlier fixes, [cost-of-fixes](cost-of-fixes.md) measures them together, and [changed-tests](changed-tests.md) judges the tests that they changed.
 [limits-and-contradictions](limits-and-contradictions.md) goes through the limits of release 0.2.0 that were weaker than its promises.
 
