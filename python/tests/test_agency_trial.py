@@ -209,7 +209,7 @@ class AgencyTrialTest(unittest.TestCase):
         for node in [*crews, self.police]:
             node.kill_process()
         order_id = self.publish_text(self.hub, "order/crews", "Hold the ridge", "--priority=urgent")
-        self.assertEqual(self.hub.client.get_receipts(order_id).unreachable, ["crew-0", "crew-1", "node-0006"])
+        self.assertEqual(self.hub.client.get_receipts(order_id).unreachable, ["node-0006", "crew-0", "crew-1"])
         for node in [*crews, self.police]:
             node.start_process()
         self.nodes += crews

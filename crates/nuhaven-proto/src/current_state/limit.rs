@@ -55,9 +55,9 @@ impl SubAssign for StateSize {
     }
 }
 
-/// Takes time linear in the member count.
-pub fn compute_limit(roster: &Roster, member: MemberId) -> StateSize {
-    let rate = roster.get_active(member).map_or(0, |member| Reservations::new(roster).get_rate(member));
+/// `reservations` are those of `roster`.
+pub fn compute_limit(roster: &Roster, reservations: &Reservations, member: MemberId) -> StateSize {
+    let rate = roster.get_active(member).map_or(0, |member| reservations.get_rate(member));
     let compute_share =
         |total: u64| (u128::from(total) * u128::from(rate) / u128::from(roster.budget.bytes_per_second.max(1))) as u64;
     StateSize {
@@ -167,7 +167,7 @@ impl OwnUsage {
         let usage = store.read_usage(member, now.unix_micros, &subjects);
         let projection = self.projection.insert(Projection {
             computed_at: now.monotonic,
-            limit: compute_limit(roster, member),
+            limit: compute_limit(roster, &Reservations::new(roster), member),
             size: usage.size,
             payload_sizes: subjects.into_iter().map(Box::from).zip(usage.payload_sizes).collect(),
         });

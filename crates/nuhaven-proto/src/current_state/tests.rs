@@ -6,6 +6,7 @@ use super::fetch::{Fetch, FetchContext};
 use super::*;
 use crate::message::{AttributeValues, Content, Draft};
 use crate::recorded::RecordedUpdates;
+use crate::roster::Reservations;
 use crate::sample::Samples;
 use crate::test_support::{create_key, create_roster, create_signed_roster, create_slot};
 use crate::verify::BatchVerifier;
@@ -139,7 +140,8 @@ fn listings_count_only_from_members_that_have_the_range_and_are_not_ahead() {
 
 #[test]
 fn limits_are_shares_of_one_total() {
-    let limits = [4, 3000].map(|member_count| compute_limit(&create_roster(member_count), MemberId(1)));
+    let limits =
+        [4, 3000].map(create_roster).map(|roster| compute_limit(&roster, &Reservations::new(&roster), MemberId(1)));
     let expected = [(125_000, 256 << 20), (166, 1_431_395)];
     assert_eq!(limits, expected.map(|(entry_count, payload_bytes)| StateSize { entry_count, payload_bytes }));
 }

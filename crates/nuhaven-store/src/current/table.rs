@@ -8,6 +8,7 @@ use compact_str::CompactString;
 use foldhash::{HashMap, HashSet};
 use nuhaven_proto::current_state::StateSize;
 use nuhaven_proto::message::{AttributeValues, BoundingBox, Header, Priority};
+use nuhaven_proto::roster::Reservations;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -170,6 +171,8 @@ pub struct Table {
     pub hasher: SubjectHasher,
     /// The bytes that the entries take in the files.
     pub stored_bytes: u64,
+    /// Those of the roster version of the last update that needed them. They take time linear in the member count.
+    pub reservations: Option<(u16, Reservations)>,
     /// Present while the node has entries that are ahead of its log.
     pub overlay: Option<Box<Overlay>>,
 }

@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use nuhaven_proto::current_state::{FetchedRange, compute_limit};
-use nuhaven_proto::message::Header;
-use nuhaven_proto::roster::RosterHistory;
+use nuhaven_proto::current_state::{FetchedRange, StateSize, compute_limit};
+use nuhaven_proto::message::{AttributeValues, Header};
+use nuhaven_proto::roster::{Reservations, RosterHistory};
 use nuhaven_proto::storage::DeliveryNotes;
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 
@@ -53,13 +53,10 @@ impl Transaction<'_> {
         if let Some(overlay) = &mut self.table.overlay {
             overlay.handle_record(header.origin_slot(), subject);
         }
+        let limit = self.get_limit(sender, seq.roster_version());
         let table = self.table.get_sender(sender);
-        let (previous_size, version) = (table.size, seq.roster_version());
-        let limit = table.limit.filter(|(limit_version, _)| *limit_version == version).map_or_else(
-            || compute_limit(self.rosters.get(version).unwrap_or(self.rosters.current().roster()), sender).add_margin(),
-            |(_, limit)| limit,
-        );
-        (table.limit, table.last_seq) = (Some((version, limit)), seq.max(table.last_seq));
+        let previous_size = table.size;
+        table.last_seq = seq.max(table.last_seq);
         if let Some(fetch) = &mut table.fetch {
             if fetch.updated_subjects.len() as u64 >= limit.entry_count {
                 *fetch = FetchProgress { first: fetch.first, ..create_progress(self.reader, sender) };
@@ -77,7 +74,8 @@ impl Transaction<'_> {
         }
         match previous.map(|previous| previous.seq) {
             _ if values.is_current_at(timestamp_micros) => {
-                let entry = self.create_entry(&(position, notes), &header, payload.unwrap_or_default());
+                let entry =
+                    self.create_entry(&(position, notes), (&header, payload.unwrap_or_default()), &values, summary);
                 self.apply_change(Change::Insert(sender, Cow::Owned(entry)));
             }
             Some(previous_seq) => self.apply_change(Change::Remove(sender, previous_seq)),
@@ -91,9 +89,29 @@ impl Transaction<'_> {
         }
     }
 
-    /// Adds the message to the block.
-    fn create_entry(&mut self, notes: &EntryNotes, header: &Header, payload: Bytes) -> IndexEntry {
-        let (original, values) = (header.is_carrier().then(|| header.to_original()), header.attribute_values());
+    /// Returns the size above which `sender` loses entries under a roster version.
+    fn get_limit(&mut self, sender: MemberId, version: u16) -> StateSize {
+        if let Some((_, limit)) = self.table.get_sender(sender).limit.filter(|(other, _)| *other == version) {
+            return limit;
+        }
+        let roster = self.rosters.get(version).unwrap_or(self.rosters.current().roster());
+        self.table.reservations.take_if(|(other, _)| *other != roster.version);
+        let (_, reservations) =
+            self.table.reservations.get_or_insert_with(|| (roster.version, Reservations::new(roster)));
+        let limit = compute_limit(roster, reservations, sender).add_margin();
+        self.table.get_sender(sender).limit = Some((version, limit));
+        limit
+    }
+
+    /// Adds the message to the block. `values` and `summary` are those of `header`.
+    fn create_entry(
+        &mut self,
+        notes: &EntryNotes,
+        (header, payload): (&Header, Bytes),
+        values: &AttributeValues<'_>,
+        summary: Summary,
+    ) -> IndexEntry {
+        let original = header.is_carrier().then(|| header.to_original());
         let original = original.as_ref().unwrap_or(header);
         IndexEntry {
             seq: original.slot().seq,
@@ -103,7 +121,7 @@ impl Transaction<'_> {
             payload_size: payload.len() as u32,
             message_size: original.message_size() as u32,
             is_fetched: notes.0 == 0,
-            summary: Summary::new(header, &values),
+            summary,
             location: self.block.add_message(notes, header, payload),
         }
     }
@@ -124,12 +142,12 @@ impl Transaction<'_> {
                 return is_needed(self.table, &entry.subject, seq).then(|| entry.clone());
             }
             let message = fetched.find_message(reference)?;
-            let header = message.header();
-            header.attribute_values().subject.filter(|subject| is_needed(self.table, subject, seq))?;
+            let (header, values) = (message.header(), message.header().attribute_values());
+            values.subject.filter(|subject| is_needed(self.table, subject, seq))?;
             let unverified_links = (0..header.links().len()).fold(0, |mask, index| mask | 1 << index);
             let notes =
                 DeliveryNotes { delivered_at_micros: unix_micros, unverified_links, ..DeliveryNotes::default() };
-            Some(self.create_entry(&(0, notes), header, message.payload()))
+            Some(self.create_entry(&(0, notes), (header, message.payload()), &values, Summary::new(header, &values)))
         };
         fetched.entries.iter().filter_map(collect_entry).collect()
     }
