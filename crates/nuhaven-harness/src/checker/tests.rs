@@ -114,6 +114,7 @@ fn reports_stages_goodput_and_latency_by_node() {
         let by_node = latencies.node_p99_ms.unwrap();
         assert_eq!((by_node.p50, by_node.p99), (1500.0, 2500.0));
         assert_eq!((latencies.worst_second_p99_ms, latencies.quiet_sender_p99_ms), (Some(2500.0), Some(2500.0)));
+        assert_eq!(Vec::from_iter(latencies.slowest_senders.iter().map(|sender| sender.slow_count)), [1]);
         assert_eq!(fixture.assert_violations(&[]).goodput_by_second, [2, 0, 1]);
     }
 }

@@ -11,6 +11,7 @@ use crate::scenario::{Outage, Scenario};
 /// A quiet sender publishes at most this many messages per second on average.
 const MAX_QUIET_RATE: f64 = 2.0;
 const MAX_SMALL_SIZE: u32 = 1024;
+const SLOWEST_SENDER_COUNT: usize = 5;
 
 /// Times in milliseconds from a publication's start to its receipt at the last node of a group.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -38,6 +39,17 @@ pub struct Latencies {
     /// Percentiles, over nodes, of the p99 of the time until that node's client has a publication.
     pub node_p99_ms: Option<Percentiles>,
     pub stage_ms: Stages,
+    /// The senders with the most publications at or above the p99.
+    pub slowest_senders: Vec<SlowSender>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct SlowSender {
+    pub node: usize,
+    /// The publications at or above the p99 of all senders.
+    pub slow_count: usize,
+    pub publication_count: u32,
+    pub has_outage: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -141,6 +153,20 @@ pub(super) fn compute_latencies(scenario: &Scenario, outages: &[Vec<Outage>], su
         publication.size <= MAX_SMALL_SIZE && f64::from(publication_counts[publication.node]) <= max_quiet_count
     })
     .remove(&true);
+    let mut slow_counts = BTreeMap::<usize, usize>::new();
+    for (publication, latency) in &reachable {
+        if round_figure((*latency).into()) >= result.latency_ms.p99 {
+            *slow_counts.entry(publication.node).or_default() += 1;
+        }
+    }
+    result.slowest_senders = Vec::from_iter(slow_counts.into_iter().map(|(node, slow_count)| SlowSender {
+        node,
+        slow_count,
+        publication_count: publication_counts[node],
+        has_outage: !outages[node].is_empty(),
+    }));
+    result.slowest_senders.sort_by_key(|sender| std::cmp::Reverse(sender.slow_count));
+    result.slowest_senders.truncate(SLOWEST_SENDER_COUNT);
     result.node_p99_ms = Percentiles::new(summary.p99_ms_by_node.values().map(|p99| *p99 as f32).collect());
     result.stage_ms = Stages::new(&mut summary.stage_samples, &start_delays);
     result
