@@ -6,27 +6,36 @@ pub struct Cpu {
     /// Work takes its CPU time divided by this.
     share: f64,
     busy_until: Nanos,
+    used_time: Nanos,
 }
 
 impl Cpu {
     pub fn new(share: f64) -> Self {
-        Self { share, busy_until: 0 }
+        Self { share, busy_until: 0, used_time: 0 }
     }
 
     pub fn busy_until(&self) -> Nanos {
         self.busy_until
     }
 
+    /// The sum of all started work.
+    pub fn used_time(&self) -> Nanos {
+        self.used_time
+    }
+
     /// Starts work of `cpu_time` at `now`. It replaces any work in progress.
     pub fn start_work(&mut self, now: Nanos, cpu_time: Nanos) {
         self.busy_until = now + (cpu_time as f64 / self.share) as Nanos;
+        self.used_time += cpu_time;
     }
 
     /// The work in progress continues with the new `share`.
     pub fn set_share(&mut self, now: Nanos, share: f64) {
         let previous_share = std::mem::replace(&mut self.share, share);
         if self.busy_until > now {
-            self.start_work(now, ((self.busy_until - now) as f64 * previous_share) as Nanos);
+            let remaining_time = ((self.busy_until - now) as f64 * previous_share) as Nanos;
+            self.used_time -= remaining_time.min(self.used_time);
+            self.start_work(now, remaining_time);
         }
     }
 }

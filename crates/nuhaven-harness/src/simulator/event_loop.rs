@@ -24,6 +24,7 @@ use crate::checker::Promise;
 const MAX_READ_INTERVAL: Nanos = 40 * MILLISECOND;
 /// Bytes of each packet that enter the state hash: enough for a signature.
 const HASHED_PREFIX_SIZE: usize = 64;
+const STATUS_INTERVAL: Nanos = 500 * MILLISECOND;
 
 #[derive(Default)]
 pub struct LoopState {
@@ -38,6 +39,7 @@ pub struct LoopState {
     /// Like the daemon, a busy node sleeps until its next batch, and only a completed write interrupts that.
     sleep_end: Nanos,
     counter_readings: CounterReadings,
+    next_status_time: Nanos,
 }
 
 impl LoopState {
@@ -119,6 +121,11 @@ impl Node {
         let counters = process.protocol.engine().get_counters();
         self.meter.record_counters(&mut process.state.counter_readings, &counters, &process.endpoint.counters());
         self.cpu.start_work(time, self.meter.take_uncharged_time());
+        if tracing::enabled!(tracing::Level::DEBUG) && self.client.is_some() && time >= process.state.next_status_time {
+            process.state.next_status_time = (time + 1).next_multiple_of(STATUS_INTERVAL);
+            let (status, transport) = (process.protocol.engine().get_status(), process.endpoint.counters());
+            tracing::debug!(?status, ?transport, interface = ?self.interface.counters, cpu_time = self.cpu.used_time());
+        }
     }
 
     /// The first phase.

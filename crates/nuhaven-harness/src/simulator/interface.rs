@@ -20,7 +20,7 @@ use super::time::Nanos;
 const JITTER_DIVISOR: Nanos = 10;
 
 /// Bytes include IP and UDP headers. Drops are datagrams.
-#[derive(Default, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct InterfaceCounters {
     pub sent_bytes: u64,
     pub sent_datagrams: u64,
