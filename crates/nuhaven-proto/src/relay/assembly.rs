@@ -22,8 +22,8 @@ use crate::wire::{Descriptor, MAX_ROUND, MAX_STRIPE_COUNT, UnitKey};
 const UNIT_LIFETIME: Duration = Duration::from_secs(2);
 /// A decoded unit is served for this long.
 const CONTENT_LIFETIME: Duration = Duration::from_millis(800);
-/// The memory that is charged for a shard on top of its bytes.
-const SHARD_OVERHEAD: usize = 256;
+/// The memory of a unit apart from its shards. See [`Entry::find_charged_stripe`].
+const UNIT_OVERHEAD: usize = size_of::<(UnitKey, Entry)>() + size_of::<Collection>() + size_of::<(Duration, UnitKey)>();
 /// One request at half of the shards, for those that will not come, and one after each repair delay.
 const MAX_REPAIR_COUNT: u8 = 3;
 /// Bounds the units of one chain that a lookup by slot visits.
@@ -137,10 +137,6 @@ fn get_index(stripe: usize, round: u8) -> u8 {
 }
 
 impl Collection {
-    fn get_held_size(&self) -> usize {
-        self.shards.stride() + SHARD_OVERHEAD
-    }
-
     /// Asks up to `count` of the partners that have sent their shard, the earliest first.
     fn request_shards(&mut self, key: UnitKey, own_stripe: usize, count: usize, events: &mut Vec<Event>) {
         let stripes = self.shards.indexes().iter().map(|&index| usize::from(index));
@@ -159,6 +155,12 @@ impl Entry {
     fn new(state: State) -> Self {
         let (description, queued_at, kept_until, has_waited, stripe_mask, requests) = Default::default();
         Self { state, is_unverified: false, description, queued_at, kept_until, has_waited, stripe_mask, requests }
+    }
+
+    /// Returns the stripe that is charged [`UNIT_OVERHEAD`]: that of the first shard, unless the fair queue has admitted the unit.
+    fn find_charged_stripe(&self) -> Option<usize> {
+        let State::Collecting(collection) = &self.state else { return None };
+        collection.shards.indexes().first().filter(|_| self.description.is_none()).map(|&index| get_stripe(index))
     }
 
     fn has_majority(&self, stripe_count: usize) -> bool {
@@ -256,6 +258,7 @@ impl Assembly {
     pub fn describe_unit(&mut self, now: Duration, key: UnitKey, description: Description, shard: &[u8]) {
         self.insert_shard(now, self.layout.own_stripe, key, 0, shard);
         let Some(entry) = self.units.get_mut(&key) else { return };
+        entry.find_charged_stripe().inspect(|&stripe| self.held_bytes[stripe] -= UNIT_OVERHEAD);
         (entry.description, entry.queued_at) = (Some(description), Some(now));
         if matches!(entry.state, State::Collecting(_)) {
             self.described.insert((description.descriptor.last(), key));
@@ -326,7 +329,8 @@ impl Assembly {
                     collection.shards.reserve_shards(self.layout.stripe_count);
                 }
                 collection.shards.push_shard(index, shard);
-                self.held_bytes[stripe] += collection.get_held_size();
+                let is_charged = collection.shards.indexes().len() == 1 && entry.description.is_none();
+                self.held_bytes[stripe] += collection.shards.stride() + if is_charged { UNIT_OVERHEAD } else { 0 };
                 self.changed.extend((!had_work && entry.has_work(key, live_count, &self.layout)).then_some(key));
             }
         }
@@ -338,14 +342,16 @@ impl Assembly {
             let Some(entry) = (self.held_bytes[stripe] > kept_bytes).then(|| self.units.get_mut(&key)).flatten() else {
                 return true;
             };
+            entry.find_charged_stripe().inspect(|&stripe| self.held_bytes[stripe] -= UNIT_OVERHEAD);
             let State::Collecting(collection) = &mut entry.state else { return true };
             let removed_count = collection.shards.remove_shards(|index| get_stripe(index) == stripe);
-            self.held_bytes[stripe] -= removed_count * collection.get_held_size();
+            self.held_bytes[stripe] -= removed_count * collection.shards.stride();
             if removed_count > 0 && collection.pulled_messages.take().is_some() {
                 collection.repair_count = None;
                 self.changed.push(key);
             }
             let is_empty = collection.shards.indexes().is_empty() && entry.description.is_none();
+            entry.find_charged_stripe().inspect(|&stripe| self.held_bytes[stripe] += UNIT_OVERHEAD);
             !(is_empty && self.units.remove(&key).is_some())
         });
     }
@@ -365,8 +371,9 @@ impl Assembly {
     /// Ends the collection of `key`.
     fn release_collection(&mut self, key: UnitKey, state: State, description: Option<Description>) {
         let State::Collecting(collection) = state else { return };
-        for &index in collection.shards.indexes() {
-            self.held_bytes[get_stripe(index)] -= collection.get_held_size();
+        for (position, &index) in collection.shards.indexes().iter().enumerate() {
+            let overhead = if position == 0 && description.is_none() { UNIT_OVERHEAD } else { 0 };
+            self.held_bytes[get_stripe(index)] -= collection.shards.stride() + overhead;
         }
         if let Some(description) = description {
             self.described.remove(&(description.descriptor.last(), key));

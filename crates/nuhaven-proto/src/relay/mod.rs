@@ -44,7 +44,7 @@ use crate::message::Message;
 use crate::roster::Roster;
 use crate::types::{Class, FederationId, MemberId, SendQueues, Slot, Transmit};
 use crate::wire::{
-    Descriptor, MAX_STRIPE_COUNT, MIN_DATA_SHARD_COUNT, Offer, Packet, ShardEntries, ShardEntry, UnitKey,
+    Descriptor, MAX_DATA_SHARD_COUNT, MAX_STRIPE_COUNT, MIN_DATA_SHARD_COUNT, Offer, Packet, ShardEntries, ShardEntry, UnitKey,
 };
 
 /// In a network with one member per stripe, a sender saves a hop by pushing to everybody. That may use this share of its
@@ -54,7 +54,7 @@ const MAX_DIRECT_RATE: f64 = 500_000.0;
 const DIRECT_BURST_SECONDS: f64 = 2.0;
 /// In time of the whole budget.
 const MAX_OWN_QUEUE_SECONDS: f64 = 0.2;
-/// The undecoded shards of all stripes may take this time of the budget, and at least [`MIN_HELD_BYTES`].
+/// The undecoded shards may take this time of the encoded budget, and at least [`MIN_HELD_BYTES`].
 const HELD_SECONDS: f64 = 2.0;
 const MIN_HELD_BYTES: usize = 20 << 20;
 /// An offer that only this node's partners get is verified with a probability of its cost over this one. That is what a root
@@ -127,7 +127,8 @@ impl Relay {
     pub fn new(member_id: MemberId, roster: &Roster, limits: Limits) -> Self {
         let topology = Topology::new(roster);
         let (stripe_count, own_stripe) = (topology.stripe_count(), topology.get_stripe(member_id).unwrap_or(0));
-        let max_held_bytes = MIN_HELD_BYTES.max((limits.budget_rate * HELD_SECONDS) as usize) / stripe_count;
+        let encoded_rate = limits.budget_rate * MAX_STRIPE_COUNT as f64 / f64::from(MAX_DATA_SHARD_COUNT);
+        let max_held_bytes = MIN_HELD_BYTES.max((encoded_rate * HELD_SECONDS) as usize) / stripe_count;
         Self {
             member_id,
             federation: roster.federation,

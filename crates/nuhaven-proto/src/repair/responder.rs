@@ -1,4 +1,4 @@
-//! Serves pulls. The peer that has been served least for its role's weight goes first, within what the uplink has left.
+//! Serves pulls. The peer that has lately been served least for its role's weight goes first, within what the uplink has left.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -29,6 +29,8 @@ const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(300);
 const CATCH_UP_COUNT: f64 = 32.0;
 /// A peer can use this fraction of the reserved rate, but all of its burst.
 const PEER_RESERVED_SHARE: f64 = 1.0 / 24.0;
+/// Served cost is forgotten with this time constant. A member that pulls all the time thus yields to one that catches up.
+const USAGE_SECONDS: f64 = 10.0;
 /// The transport cannot withdraw a response, so a slow session's responses wait here, where a cancellation reaches them.
 const MAX_PEER_BACKLOG: usize = 2 * MAX_MESSAGE_SIZE;
 
@@ -41,6 +43,19 @@ pub enum Extent {
     Original,
 }
 
+/// The logarithm of a peer's decayed cost, plus the time in [`USAGE_SECONDS`], so that the order needs no update as time
+/// passes. It holds the bits of a non-negative `f64`, which compare like the number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank(u64);
+
+impl Rank {
+    fn add_cost(&mut self, now: Duration, cost: u64) {
+        let time = now.as_secs_f64() / USAGE_SECONDS;
+        let usage = (f64::from_bits(self.0) - time).exp() + cost.max(1) as f64;
+        self.0 = (time + usage.ln()).to_bits();
+    }
+}
+
 #[derive(Default)]
 struct Peer {
     role: Role,
@@ -49,7 +64,7 @@ struct Peer {
     /// What remains of the byte limits of its unfinished pulls. The last response may exceed it.
     remaining_bytes: usize,
     /// Its position in the order of service.
-    served_cost: u64,
+    rank: Rank,
     /// Cost that is added at its next turn.
     deferred_cost: u64,
     reserved_bucket: Bucket,
@@ -59,8 +74,7 @@ struct Peer {
 pub struct Responder {
     peers: MemberTable<Peer>,
     /// The peers with queued lookups.
-    order: BTreeSet<(u64, MemberId)>,
-    last_served_cost: u64,
+    order: BTreeSet<(Rank, MemberId)>,
     read_count: usize,
     bucket: Bucket,
     reserved_bucket: Bucket,
@@ -88,7 +102,7 @@ impl Responder {
         let (peer, slots) = (&mut self.peers[member], BTreeSet::from_iter(slots));
         peer.lookups.retain(|&(_, lookup, _)| get_slot(lookup).is_none_or(|slot| !slots.contains(&slot)));
         if peer.lookups.is_empty() {
-            self.order.remove(&(peer.served_cost, member));
+            self.order.remove(&(peer.rank, member));
         }
     }
 
@@ -96,8 +110,7 @@ impl Responder {
     pub fn queue_lookup(&mut self, now: Duration, limits: &Limits, member: MemberId, lookup: Lookup, extent: Extent) {
         let peer = &mut self.peers[member];
         if peer.lookups.is_empty() {
-            peer.served_cost = peer.served_cost.max(self.last_served_cost);
-            self.order.insert((peer.served_cost, member));
+            self.order.insert((peer.rank, member));
         }
         let (peer_count, min_size) = match peer.role {
             Role::Voter => (limits.role_weights.other_count, PEER_QUEUE_SIZES.0),
@@ -112,11 +125,11 @@ impl Responder {
 
     /// Forgets all costs, whose unit depends on the budget.
     pub fn handle_budget_change(&mut self) {
-        (self.bucket, self.reserved_bucket, self.last_served_cost) = Default::default();
+        (self.bucket, self.reserved_bucket) = Default::default();
         for peer in self.peers.values_mut() {
-            (peer.served_cost, peer.deferred_cost, peer.reserved_bucket) = Default::default();
+            (peer.rank, peer.deferred_cost, peer.reserved_bucket) = Default::default();
         }
-        self.order = self.order.iter().map(|&(_, member)| (0, member)).collect();
+        self.order = self.order.iter().map(|&(_, member)| (Rank::default(), member)).collect();
     }
 
     pub fn refuse_pull(&mut self, member: MemberId, slot: Slot) {
@@ -141,7 +154,7 @@ impl Responder {
         while backlog < limits.get_uplink_bytes(MAX_UPLINK_BACKLOG)
             && (backlog <= max_idle_backlog || self.reserved_bucket.try_take(now, reserved_rate, 0.0))
             && self.bucket.try_take(now, rate, 0.0)
-            && let Some(position @ (served_cost, member)) = self.order.pop_first()
+            && let Some(position @ (_, member)) = self.order.pop_first()
         {
             let peer = &mut self.peers[member];
             while peer.lookups.pop_front_if(|(expires_at, ..)| *expires_at <= now).is_some() {
@@ -178,9 +191,8 @@ impl Responder {
             }
             let peer = &mut self.peers[member];
             let cost = (std::mem::take(&mut peer.deferred_cost) + 1) as f64;
-            peer.served_cost += (cost / limits.role_weights.get_relative_weight(peer.role)) as u64;
-            self.last_served_cost = self.last_served_cost.max(served_cost);
-            self.order.extend((!peer.lookups.is_empty()).then_some((peer.served_cost, member)));
+            peer.rank.add_cost(now, (cost / limits.role_weights.get_relative_weight(peer.role)) as u64);
+            self.order.extend((!peer.lookups.is_empty()).then_some((peer.rank, member)));
         }
         self.order.extend(blocked);
     }
@@ -246,4 +258,19 @@ fn get_slot(lookup: Lookup) -> Option<Slot> {
 
 fn get_reserved_rate(limits: &Limits) -> Rate {
     Rate::new(limits.budget_rate * RESERVED_BUDGET_SHARE, limits.budget_rate * RESERVED_BUDGET_SHARE / 2.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peer_that_pulls_all_the_time_ranks_behind_a_burst_and_recovers_when_idle() {
+        let (mut steady, mut burst) = (Rank::default(), Rank::default());
+        (0..60).for_each(|second| steady.add_cost(Duration::from_secs(second), 100_000));
+        burst.add_cost(Duration::from_secs(60), 500_000);
+        assert!(burst < steady);
+        burst.add_cost(Duration::from_secs(80), 100_000);
+        assert!(steady < burst);
+    }
 }

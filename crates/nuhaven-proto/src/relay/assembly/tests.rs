@@ -228,3 +228,15 @@ fn unit_expires_once_the_queue_has_dropped_its_shard() {
     fixture.assembly.remove_expired(UNIT_LIFETIME, |_, _| false);
     assert_eq!((fixture.assembly.units.len(), fixture.assembly.held_bytes()), (0, 0));
 }
+
+#[test]
+fn overhead_of_a_unit_is_charged_to_one_stripe_until_its_offer_arrives() {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.insert_shards(0..3);
+    let stride = Shards::new(fixture.encoded.shards[0].len()).stride();
+    assert_eq!(fixture.assembly.held_bytes[..3], [stride + UNIT_OVERHEAD, stride, stride]);
+    fixture.assembly.remove_shards(0, 0);
+    assert_eq!(fixture.assembly.held_bytes[..3], [0, stride + UNIT_OVERHEAD, stride]);
+    fixture.describe_unit();
+    assert_eq!(fixture.assembly.held_bytes(), 3 * stride);
+}
