@@ -223,6 +223,10 @@ impl Engine {
             && self.liveness.deciding_count() >= self.get_required_voter_count()
             && self.has_own_deliveries();
         self.run_publisher(|publisher, context| publisher.maintain_phase(context, is_quorum_voting));
+        if self.following.is_following() {
+            self.publisher
+                .apply_reports(self.now.monotonic, &self.limits, |slot| self.broadcast.get_ends(slot).delivered);
+        }
         self.retry_own_messages(queues);
     }
 

@@ -17,6 +17,7 @@ struct Sent {
     reference: MessageRef,
     origin_seq: Seq,
     sent_at: Duration,
+    payload_size: usize,
     cost: f64,
     /// Of all sent slots, including this one.
     in_flight_cost: f64,
@@ -26,9 +27,12 @@ struct Sent {
 pub struct Flight {
     /// Signed slots, each with the time of its signature.
     unsent: VecDeque<(MessageRef, Duration)>,
-    /// The undelivered slots that were sent, and their cost.
+    /// The slots that were sent and are not known to be delivered anywhere, and their cost.
     sent: BTreeMap<Seq, Sent>,
     cost: f64,
+    /// The slots that others have delivered and this node has not, each with its payload size, and the sum of those.
+    reported: VecDeque<(Seq, usize)>,
+    reported_bytes: usize,
     /// The `origin_seq` and the size of the sent updates that are not stable, and their sum.
     unstable: VecDeque<(Seq, Window)>,
     unstable_usage: Window,
@@ -71,8 +75,17 @@ impl Flight {
         let (reference, origin_seq, size) = (header.reference(), header.origin_slot().seq, header.message_size());
         let cost = limits.get_cost(size);
         self.cost += cost;
-        self.sent
-            .insert(reference.slot.seq, Sent { reference, origin_seq, sent_at: now, cost, in_flight_cost: self.cost });
+        self.sent.insert(
+            reference.slot.seq,
+            Sent {
+                reference,
+                origin_seq,
+                sent_at: now,
+                payload_size: header.payload_size(),
+                cost,
+                in_flight_cost: self.cost,
+            },
+        );
         let usage =
             Window { message_count: if header.is_carrier() { CARRIER_WEIGHT } else { 1 }, byte_count: size as u64 };
         self.unstable.push_back((origin_seq, usage));
@@ -94,14 +107,28 @@ impl Flight {
         self.sent.get(&reference.slot.seq).is_some_and(|sent| sent.reference == reference)
     }
 
-    /// Records that the slots of one chain up to `last` are delivered or inside a gap.
-    pub fn record_delivery(&mut self, now: Duration, limits: &Limits, last: Seq, is_outbox_empty: bool) {
-        for (_, sent) in self.sent.extract_if(last.with_index(0)..=last, |_, _| true) {
+    pub fn get_reported_size(&self) -> (usize, usize) {
+        (self.reported.len(), self.reported_bytes)
+    }
+
+    /// Records that an honest member has delivered the slots of one chain up to `last`.
+    pub fn record_report(&mut self, now: Duration, limits: &Limits, last: Seq, is_outbox_empty: bool) {
+        for (seq, sent) in self.sent.extract_if(last.with_index(0)..=last, |_, _| true) {
             self.cost -= sent.cost;
             self.window.record_delivery(now, limits, now - sent.sent_at, sent.in_flight_cost, is_outbox_empty);
+            self.reported.push_back((seq, sent.payload_size));
+            self.reported_bytes += sent.payload_size;
         }
         if self.sent.is_empty() {
             self.cost = 0.0;
+        }
+    }
+
+    /// Records that the slots of one chain up to `last` are delivered here or inside a gap.
+    pub fn record_delivery(&mut self, now: Duration, limits: &Limits, last: Seq, is_outbox_empty: bool) {
+        self.record_report(now, limits, last, is_outbox_empty);
+        while let Some((_, size)) = self.reported.pop_front_if(|&mut (seq, _)| seq <= last) {
+            self.reported_bytes -= size;
         }
     }
 

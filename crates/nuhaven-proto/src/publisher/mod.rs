@@ -284,6 +284,20 @@ impl Publisher {
         (self.voting_time >= since + VOTE_TIMEOUT).then_some(id)
     }
 
+    /// Lets the send window follow the deliveries of other members while this node's own wait for its backlog.
+    /// `get_delivered_end` returns the index below which an honest member has delivered the chain of a slot.
+    pub fn apply_reports(&mut self, now: Duration, limits: &Limits, get_delivered_end: impl Fn(Slot) -> u32) {
+        let Some((MessageRef { slot, .. }, _)) = self.flight.get_oldest() else { return };
+        if let Some(index) = get_delivered_end(slot).checked_sub(1) {
+            self.flight.record_report(
+                now,
+                limits,
+                slot.seq.with_index(index),
+                self.flight.get_first_unsent().is_none(),
+            );
+        }
+    }
+
     /// Returns the first undelivered slot if it is overdue.
     pub fn find_overdue(&self, now: Duration) -> Option<MessageRef> {
         let (oldest, sent_at) = self.flight.get_oldest()?;

@@ -128,7 +128,9 @@ impl Publisher {
     fn try_admit(&mut self, context: &Context<'_>, payload_size: usize) -> bool {
         let (now, limits, (message_count, byte_count)) =
             (context.now.monotonic, context.limits, self.get_outbox_size());
-        let outbox_cost = (message_count as f64 * limits.get_cost(0)).max(byte_count as f64);
+        let (reported_count, reported_bytes) = self.flight.get_reported_size();
+        let outbox_cost = (message_count.saturating_sub(reported_count) as f64 * limits.get_cost(0))
+            .max(byte_count.saturating_sub(reported_bytes) as f64);
         let is_refused = !context.is_disconnected
             && context.may_sign
             && now < self.limited_until

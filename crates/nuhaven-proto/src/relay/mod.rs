@@ -44,7 +44,8 @@ use crate::message::Message;
 use crate::roster::Roster;
 use crate::types::{Class, FederationId, MemberId, SendQueues, Slot, Transmit};
 use crate::wire::{
-    Descriptor, MAX_DATA_SHARD_COUNT, MAX_STRIPE_COUNT, MIN_DATA_SHARD_COUNT, Offer, Packet, ShardEntries, ShardEntry, UnitKey,
+    Descriptor, MAX_DATA_SHARD_COUNT, MAX_STRIPE_COUNT, MIN_DATA_SHARD_COUNT, Offer, Packet, ShardEntries, ShardEntry,
+    UnitKey,
 };
 
 /// In a network with one member per stripe, a sender saves a hop by pushing to everybody. That may use this share of its

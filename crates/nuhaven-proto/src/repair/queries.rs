@@ -33,7 +33,7 @@ const MAX_BACKOFF_EXPONENTS: [u32; 2] = [6, 2];
 /// The bytes of a queried slot and its answer.
 const BYTES_PER_CONFIRMATION: usize = 67;
 /// Confirming a backlog during its fetch adds at most the inverse of this to the fetched bytes.
-const FETCHED_BYTES_PER_CONFIRMATION_BYTE: usize = 32;
+const FETCHED_BYTES_PER_CONFIRMATION_BYTE: usize = 8;
 
 pub struct QueryInput<'a> {
     pub stall: Stall,
