@@ -15,6 +15,8 @@ use crate::timeouts::{HINT_TIMEOUT, STRAGGLER_TIMEOUT};
 use crate::types::{MemberId, Slot};
 
 const MAX_HINT_ATTEMPTS: u8 = 2;
+/// Under load, hundreds of members name the same new messages, so a first round asks only so many for each slot.
+const FIRST_ROUND_MEMBER_COUNT: usize = 2;
 
 /// A run of phase 3, by what its end allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,6 +160,12 @@ impl HintAttempts {
         response_time: Duration,
         mut hints: BTreeMap<MemberId, Vec<Slot>>,
     ) -> Option<BTreeMap<MemberId, Vec<Slot>>> {
+        if self.sent_at.is_none()
+            && let Some(first_round) = select_first_round(&hints)
+        {
+            (self.sent_at, self.started_at) = (Some(now), Some(now + response_time));
+            return Some(first_round);
+        }
         if hints.is_empty() || now >= *self.started_at.get_or_insert(now) + HINT_TIMEOUT + response_time {
             return None;
         }
@@ -174,6 +182,18 @@ impl HintAttempts {
     }
 }
 
+/// Returns `hints` with at most [`FIRST_ROUND_MEMBER_COUNT`] members per slot, unless that omits nothing.
+fn select_first_round(hints: &BTreeMap<MemberId, Vec<Slot>>) -> Option<BTreeMap<MemberId, Vec<Slot>>> {
+    let (mut member_counts, mut selected) = (BTreeMap::<Slot, usize>::new(), hints.clone());
+    selected.retain(|_, slots| {
+        slots.retain(|&slot| {
+            *member_counts.entry(slot).and_modify(|count| *count += 1).or_insert(1) <= FIRST_ROUND_MEMBER_COUNT
+        });
+        !slots.is_empty()
+    });
+    (selected != *hints).then_some(selected)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -185,6 +205,14 @@ mod tests {
         let hints = BTreeMap::from([(MemberId(1), vec![create_slot(2, 1, 0)])]);
         let results = [0, 1, 2].map(|step| round.poll_hints(response_time * step, response_time, hints.clone()));
         assert_eq!(results, [Some(hints.clone()), Some(hints), None]);
+    }
+
+    #[test]
+    fn slot_that_many_members_name_is_requested_from_two_and_then_twice_from_all() {
+        let (mut round, response_time) = (HintRound::default(), Duration::from_millis(100));
+        let hints = BTreeMap::from_iter((0..5).map(|member| (MemberId(member), vec![create_slot(9, 1, 0)])));
+        let results = [0, 1, 2, 3].map(|step| round.poll_hints(response_time * step, response_time, hints.clone()));
+        assert_eq!(results.map(|hints| hints.map(|hints| hints.len())), [Some(2), Some(5), Some(5), None]);
     }
 
     #[test]
