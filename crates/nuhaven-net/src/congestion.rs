@@ -20,7 +20,7 @@ pub const MAX_WINDOW: usize = 4 << 20;
 const MAX_TERRESTRIAL_TIME: Duration = Duration::from_millis(330);
 
 /// Loss is heavy if it exceeds this rate, in at least this many separate losses. One lost segmented send is not.
-const HEAVY_LOSS_RATE: f64 = 0.05;
+pub const HEAVY_LOSS_RATE: f64 = 0.05;
 const HEAVY_LOSS_EVENT_COUNT: f64 = 3.5;
 /// Lost datagrams above that rate, so that random loss in a small sample is not heavy.
 const HEAVY_LOSS_MARGIN: f64 = 3.0;

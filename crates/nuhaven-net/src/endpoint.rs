@@ -306,6 +306,10 @@ impl SendQueues for Endpoint {
             .is_some_and(|peer| peer.has_partial_packet(nuhaven_proto::types::Class::Pull))
     }
 
+    fn has_heavy_loss(&self, peer: MemberId) -> bool {
+        self.table.peers.get(peer.index()).and_then(Option::as_ref).is_some_and(|peer| peer.has_heavy_loss())
+    }
+
     fn get_response_byte_count(&self) -> u64 {
         self.table.context.response_byte_count
     }

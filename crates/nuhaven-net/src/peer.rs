@@ -154,6 +154,10 @@ impl Peer {
         self.sessions.iter().flatten().any(|session| session.reassembly.has_partial_packet(class))
     }
 
+    pub fn has_heavy_loss(&self) -> bool {
+        self.sessions.iter().flatten().any(|session| session.receiver.has_heavy_loss())
+    }
+
     pub fn iter_reassemblies(&mut self) -> impl Iterator<Item = &mut Reassembly> {
         self.sessions.iter_mut().flatten().map(|session| &mut session.reassembly)
     }

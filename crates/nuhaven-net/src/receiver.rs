@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
+use crate::congestion::HEAVY_LOSS_RATE;
 use crate::context::{Context, find_earliest};
 use crate::gaps::GapList;
 use crate::reordering::ReorderingWindow;
@@ -93,6 +94,12 @@ impl Receiver {
         self.request_nonce = self.request_nonce.max(nonce);
         let time = self.missing.gaps.back().map_or(now, |(_, gap_time)| *gap_time + self.reordering.get_duration());
         self.report_time = find_earliest([self.report_time, Some(time)]);
+    }
+
+    /// Returns whether more than [`HEAVY_LOSS_RATE`] of the datagrams that the sender has not settled are missing.
+    pub fn has_heavy_loss(&self) -> bool {
+        let missing_count: usize = self.missing.gaps.iter().map(|(range, _)| range.len()).sum();
+        missing_count as f64 > f64::from(self.missing.end.saturating_sub(self.floor)) * HEAVY_LOSS_RATE
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {

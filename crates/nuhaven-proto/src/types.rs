@@ -258,6 +258,11 @@ pub trait SendQueues {
     /// Returns the bytes of [`Class::Pull`] packets that have arrived from all peers, including incomplete packets.
     fn get_response_byte_count(&self) -> u64;
 
+    /// Returns whether a large share of the latest datagrams from `peer` is missing.
+    fn has_heavy_loss(&self, _peer: MemberId) -> bool {
+        false
+    }
+
     /// Returns the pacing rate in bytes per second, while the uplink is measured to be slower than its setting.
     fn get_reduced_uplink_rate(&self) -> Option<u64> {
         None

@@ -38,7 +38,7 @@ pub struct Session {
     pub channel: Channel,
     /// Allocated at first use, since most sessions carry only votes.
     pub sender: Option<Box<Sender>>,
-    receiver: Receiver,
+    pub receiver: Receiver,
     parity_decoder: ParityDecoder,
     pub reassembly: Reassembly,
     /// While this is set, the peer is sent no packet.

@@ -282,12 +282,16 @@ impl Requester {
 
     /// Handles the requests that have become overdue or abandoned, and returns the size of the window.
     fn update_window(&mut self, now: Duration, limits: &PullLimits, queues: &dyn SendQueues) -> usize {
-        let delay = get_hedge_delay(limits.round_trip_time) + self.sources.record_poll(now);
+        let interval = self.sources.record_poll(now);
+        let delay = get_hedge_delay(limits.round_trip_time) + interval;
         if self.window.record_response_bytes(now, queues.get_response_byte_count()) {
             self.sources.received_at = now;
         }
         // On a long path, the sessions pace their responses over a further round trip.
-        self.window.expire_arrivals(now, delay.max(limits.round_trip_time * 9 / 4));
+        let period = delay.max(limits.round_trip_time * 9 / 4);
+        self.window.expire_arrivals(now, period);
+        let lossy_peer_share = self.sources.compute_peer_share(|peer| queues.has_heavy_loss(peer));
+        self.window.record_lossy_peer_share(lossy_peer_share, interval.div_duration_f64(period));
         self.window.is_reduced &= self.sources.request_count > 0;
         // The repair of a lost datagram takes a round trip, and a full window one delay more.
         let load = (self.sources.requested_bytes as f64 / self.window.get_size(limits.uplink_rate) as f64).min(1.0);

@@ -4,6 +4,9 @@
 //! what pulls have fetched within one *period*, plus a margin. A period is about two round trips, so the window
 //! grows until the link is full, whatever its speed and delay. A longer queue would only hide withheld responses. Each peer's
 //! share follows the same rule, so that all peers' queues take the same time.
+//!
+//! Hundreds of sessions overflow a downlink even with small congestion windows, and then votes and replies are lost too.
+//! The window therefore omits the share of the fetched bytes that equals the share of the asked peers with heavy loss.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -47,6 +50,8 @@ pub struct PullWindow {
     header_size: MeanSize,
     /// Set from an overdue partial response until no request is in flight: the initial window may exceed the link.
     pub is_reduced: bool,
+    /// Smoothed over one period.
+    lossy_peer_share: f64,
 }
 
 impl PullWindow {
@@ -90,6 +95,11 @@ impl PullWindow {
         while self.response_byte_counts.pop_front_if(|(ended_at, _)| now >= *ended_at + period).is_some() {}
     }
 
+    /// `weight` is the fraction of a period since the last call.
+    pub fn record_lossy_peer_share(&mut self, share: f64, weight: f64) {
+        self.lossy_peer_share += (share - self.lossy_peer_share) * weight.min(1.0);
+    }
+
     fn get_pulled_bytes(&self) -> usize {
         self.response_byte_counts
             .front()
@@ -104,6 +114,7 @@ impl PullWindow {
 
     pub fn get_size(&self, uplink_rate: f64) -> usize {
         let max_margin = (uplink_rate * MAX_INITIAL_TIME.as_secs_f64()) as usize;
-        self.get_pulled_bytes() + self.get_margin().min(max_margin).max(MAX_MESSAGE_SIZE)
+        let fetched_bytes = (self.get_pulled_bytes() as f64 * (1.0 - self.lossy_peer_share)) as usize;
+        fetched_bytes + self.get_margin().min(max_margin).max(MAX_MESSAGE_SIZE)
     }
 }
