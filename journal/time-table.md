@@ -224,3 +224,9 @@ With the brief's mix, the only violations were 20,726 deliveries beyond the 5 s 
    Leaves could skip offers and labels, and check only the messages. The pause of shards during a backlog came after these runs.
 2. **The first 20 s.** The step from idle costs up to 14 s at the last node, and the backlog takes half a minute to clear. It was not traced.
 3. **Under `mixed`, the median node is late too**, with a vote round of 0.5 to 0.95 s instead of 0.25. The uplinks are busy for 83% of the time, so bytes are the probable cause. It was not traced.
+
+## Full size, with coded stripes
+
+**Question.** Do 3,000 real processes with stripes hold 2,000 updates/s under the brief's mix? If not, which rate holds, and what is the bottleneck? Do all fences end within 30 s of a cold start?
+Stripes have only run with full quorums, in stripes of 16 members and with a sixth of the attackers. One machine cannot simulate 3,000 of them under load, and no smaller cluster runs them: 500 four-core hosts already give a node only a third of a core.
+Since the last runs, a starved node follows at less cost, offers are verified by sampling, and pulls no longer overflow a downlink. The runs stop at the first rate that holds.
