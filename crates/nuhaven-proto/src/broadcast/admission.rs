@@ -4,7 +4,7 @@ use std::task::{Poll, ready};
 
 use super::chain::Chain;
 use super::{Broadcast, EvidenceSet};
-use crate::config::{MAX_VERSIONS_WITH_FULL_WINDOWS, Window};
+use crate::config::{EchoWindows, MAX_VERSIONS_WITH_FULL_WINDOWS, Window};
 use crate::flow::Rate;
 use crate::history::History;
 use crate::message::Header;
@@ -104,9 +104,23 @@ impl Broadcast {
             usage.byte_count += chain.window_usage.byte_count;
             other_chain_count += u64::from(chain.first != slot.chain() && chain.window_usage.message_count > 0);
         }
-        let window = self.get_window(slot.sender);
+        let window = self.get_window_for(slot);
         let limit = if self.version_count > MAX_VERSIONS_WITH_FULL_WINDOWS { window.to_guaranteed() } else { window };
         limit.has_room(usage, window.compute_chain_charge(other_chain_count), 1)
+    }
+
+    /// The window may have shrunk since the roster version of an expected message, and the sender's `Accept` needs all that it
+    /// has sent under the earlier one.
+    fn get_window_for(&self, slot: Slot) -> Window {
+        let (window, version) = (self.get_window(slot.sender), slot.seq.roster_version());
+        let roster =
+            (version < self.roster.version && self.is_expected(slot)).then(|| self.rosters.get(version)).flatten();
+        let earlier =
+            roster.and_then(|roster| Some(EchoWindows::new(roster).get_window(roster.get_active(slot.sender)?)));
+        earlier.map_or(window, |earlier| Window {
+            message_count: window.message_count.max(earlier.message_count),
+            byte_count: window.byte_count.max(earlier.byte_count),
+        })
     }
 
     pub fn get_window(&self, sender: MemberId) -> Window {

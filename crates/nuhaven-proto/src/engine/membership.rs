@@ -225,6 +225,7 @@ impl Engine {
         self.limits = Limits::new(&self.settings, &roster);
         self.apply_limits();
         self.apply_role();
+        self.frame_requests.retain(|&member, _| previous.get_role(member) == roster.get_role(member));
         let has_same_key = |member| {
             let [old_keys, new_keys] = [&previous, &roster].map(|roster| Some(roster.get_active(member)?.keys));
             old_keys == new_keys

@@ -385,7 +385,7 @@ impl Engine {
             Packet::State(packet) => self.handle_state_packet(peer, *packet, bytes.len()),
             _ if !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
             Packet::Probe(probe) => self.handle_probe(peer, &probe),
-            Packet::FrameRequest(request) => drop(self.frame_requests.insert(peer, request)),
+            Packet::FrameRequest(request) => self.queue_frame_request(peer, request),
             Packet::Unsubscribe(kind) => self.get_announcer(peer).unsubscribe(peer, kind),
             Packet::Query(slots) => self.handle_query(peer, slots),
             Packet::ChainQuery(intervals) => self.handle_chain_query(peer, &intervals),
@@ -527,7 +527,7 @@ impl Protocol for Engine {
         let now = self.now.monotonic;
         self.limits.set_reduced_uplink_rate(&self.settings, queues.get_reduced_uplink_rate());
         self.release_durable_outputs();
-        self.observer_feed.poll_frames(now, &self.limits, &self.announcer, &mut self.output.transmits);
+        self.poll_observer_feed();
         self.send_own_messages(queues);
         let is_maintenance_due = now >= self.get_maintenance_time() || self.timers.maintained_at.is_zero();
         let is_batch_due = is_maintenance_due || self.get_batch_time().is_some_and(|due_at| due_at <= now);

@@ -12,7 +12,7 @@ use crate::roster::Role;
 use crate::storage::{DeliveryNotes, Gap, Purpose, Record};
 use crate::types::{MemberId, MessageId, MessageRef, SendQueues};
 use crate::votes::{Announcer, FrameResult};
-use crate::wire::{Frame, Packet};
+use crate::wire::{Frame, FrameRequest, Packet};
 
 /// Frames take at most this share of the uplink.
 const VOTE_UPLINK_SHARE: f64 = 0.3;
@@ -140,17 +140,30 @@ impl Engine {
         late_members.into_iter().for_each(|member| self.pull_hints_of(member));
     }
 
+    pub(super) fn queue_frame_request(&mut self, peer: MemberId, request: FrameRequest) {
+        match self.get_role(peer) {
+            Role::Voter => drop(self.frame_requests.insert(peer, request)),
+            Role::Observer => self.observer_feed.queue_request(peer, request),
+        }
+    }
+
+    pub(super) fn poll_observer_feed(&mut self) {
+        let transmits = &mut self.output.transmits;
+        self.frame_requests.extend(self.observer_feed.poll_frames(
+            self.now.monotonic,
+            &self.limits,
+            &self.announcer,
+            transmits,
+        ));
+    }
+
     pub(super) fn answer_frame_requests(&mut self, queues: &dyn SendQueues) {
         for (peer, request) in std::mem::take(&mut self.frame_requests) {
             let has_room =
                 queues.add_to_backlog(&self.output.transmits) < self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG);
             if has_room && self.try_charge(peer, self.limits.member_count) {
-                let parts = match self.get_role(peer) {
-                    Role::Voter => self.announcer.handle_request(self.now.monotonic, peer, &request),
-                    Role::Observer => {
-                        self.observer_feed.handle_request(self.now.monotonic, &self.announcer, peer, &request)
-                    }
-                };
+                let now = self.now.monotonic;
+                let parts = self.get_announcer(peer).handle_request(now, peer, &request);
                 parts.iter().for_each(|packet| self.send_reply(peer, packet));
             }
         }

@@ -43,6 +43,8 @@ pub struct Share {
     pub cost: f64,
     /// The sender's reserved rate, in cost per second.
     pub weight: f64,
+    /// Scales [`BASE_CREDIT`], because any number of observers may be hostile. It is 1 for a voter.
+    pub role_weight: f64,
 }
 
 /// Receives the items that leave the queue.
@@ -121,10 +123,10 @@ impl<T> FairQueue<T> {
     }
 
     /// Returns the rank that the sender would have with `share` queued too.
-    pub fn get_rank(&self, now: Duration, Share { slot, cost, weight }: Share) -> f64 {
+    pub fn get_rank(&self, now: Duration, Share { slot, cost, weight, role_weight }: Share) -> f64 {
         let queued_cost = self.get_queued_cost(slot.sender);
         (self.usages[slot.sender].get_excess_cost(now, weight) + queued_cost + cost)
-            / (BASE_CREDIT + weight * CREDIT_SECONDS)
+            / (BASE_CREDIT * role_weight + weight * CREDIT_SECONDS)
     }
 
     /// Returns whether the budget has room for a sender with `rank`.
@@ -140,7 +142,7 @@ impl<T> FairQueue<T> {
         rank < 1.0 || self.is_within_budget(now, rank)
     }
 
-    pub fn charge_share(&mut self, now: Duration, Share { slot, cost, weight }: Share) {
+    pub fn charge_share(&mut self, now: Duration, Share { slot, cost, weight, .. }: Share) {
         let excess_cost = self.usages[slot.sender].get_excess_cost(now, weight) + cost;
         self.usages[slot.sender] = Usage { excess_cost, updated_at_seconds: now.as_secs_f64() };
         for (bucket, share) in self.buckets.iter_mut().zip([CREDIT_SHARE, IDLE_SHARE]) {
@@ -255,7 +257,7 @@ mod tests {
     }
 
     fn create_share(sender: u16, cost: f64, weight: f64) -> Share {
-        Share { slot: create_slot(sender, 1, 0), cost, weight }
+        Share { slot: create_slot(sender, 1, 0), cost, weight, role_weight: 1.0 }
     }
 
     /// Offers `(rate, weight)` per sender for 20 s, in items of 10 kB. Returns the rates that have left, in 100 kB/s.
@@ -301,6 +303,17 @@ mod tests {
     }
 
     #[test]
+    fn large_item_of_a_voter_precedes_smaller_ones_of_many_observers() {
+        let (mut queue, mut recorder) = (FairQueue::new(BUDGET_RATE), Recorder(0.0, Vec::new()));
+        for sender in 1..=500 {
+            queue.push_item(Duration::ZERO, Share { role_weight: 0.02, ..create_share(sender, 2e4, 1e3) }, 0, sender);
+        }
+        queue.push_item(Duration::ZERO, create_share(0, 65e3, 1e3), 0, 0);
+        queue.poll_items(Duration::ZERO, &mut recorder);
+        assert_eq!(recorder.1[0], 0);
+    }
+
+    #[test]
     fn sender_near_the_end_of_its_credit_leaves_the_burst_and_the_uplink_queue_to_others() {
         let count_sent = |uplink_load, filler_cost| {
             let (mut queue, mut recorder) = (FairQueue::new(BUDGET_RATE), Recorder(uplink_load, Vec::new()));
@@ -317,7 +330,7 @@ mod tests {
     fn items_of_one_sender_leave_in_slot_order() {
         let (mut queue, mut recorder) = (FairQueue::new(BUDGET_RATE), Recorder(0.0, Vec::new()));
         for index in (0..4).rev() {
-            let share = Share { slot: create_slot(0, 1, index.into()), cost: 1e3, weight: 1.0 };
+            let share = Share { slot: create_slot(0, 1, index.into()), ..create_share(0, 1e3, 1.0) };
             queue.push_item(Duration::ZERO, share, 0, index);
         }
         queue.poll_items(Duration::ZERO, &mut recorder);

@@ -27,7 +27,8 @@ impl Share {
     pub fn new(limits: &Limits, roster: &Roster, slot: Slot, size: usize) -> Self {
         let sender = roster.members.get(slot.sender.index());
         let weight = sender.map_or(0, |sender| limits.reservations.get_rate(sender)).max(1) as f64;
-        Self { slot, cost: limits.get_cost(size), weight }
+        let role_weight = sender.map_or(1.0, |sender| limits.role_weights.get_relative_weight(sender.role));
+        Self { slot, cost: limits.get_cost(size), weight, role_weight }
     }
 }
 

@@ -17,8 +17,8 @@ const MAX_QUEUED_LOOKUPS: usize = 131_072;
 const PEER_QUEUE_SIZES: (usize, usize) = (256, 1024);
 const MAX_READS_PER_PEER: usize = 64;
 const MAX_READS: usize = 1024;
-/// The lookup thread serves members in turn, so an observer's read starts only below this total.
-const MAX_READS_FOR_OBSERVER: usize = MAX_READS / 5;
+/// For all observers together. The lookup thread serves members in turn, so they are not guaranteed one read each.
+const MAX_OBSERVER_READS: usize = MAX_READS / 5;
 /// Charged when a read starts.
 const READ_COST: u64 = 4096;
 /// Pulls use an idle uplink. A busy one serves this share of the budget, up to [`MAX_UPLINK_BACKLOG`].
@@ -61,7 +61,8 @@ pub struct Responder {
     /// The peers with queued lookups.
     order: BTreeSet<(u64, MemberId)>,
     last_served_cost: u64,
-    read_count: usize,
+    /// Indexed by [`Role`].
+    read_counts: [usize; 2],
     bucket: Bucket,
     reserved_bucket: Bucket,
     /// Slots to report as unavailable.
@@ -79,7 +80,8 @@ impl Responder {
     /// Call it before the lookups of each pull.
     pub fn start_pull(&mut self, member: MemberId, role: Role, byte_limit: u32) {
         let peer = &mut self.peers[member];
-        peer.role = role;
+        self.read_counts[std::mem::replace(&mut peer.role, role) as usize] -= peer.read_count;
+        self.read_counts[role as usize] += peer.read_count;
         let is_idle = peer.lookups.is_empty() && peer.read_count == 0;
         peer.remaining_bytes = (if is_idle { 0 } else { peer.remaining_bytes }).saturating_add(byte_limit as usize);
     }
@@ -156,10 +158,11 @@ impl Responder {
                 continue;
             };
             let result = storage.try_look_up(lookup);
+            let role_read_count = &mut self.read_counts[peer.role as usize];
             let may_read = peer.read_count < MAX_READS_PER_PEER
                 && match peer.role {
-                    Role::Voter => peer.read_count == 0 || self.read_count < MAX_READS,
-                    Role::Observer => self.read_count < MAX_READS_FOR_OBSERVER,
+                    Role::Voter => peer.read_count == 0 || *role_read_count < MAX_READS,
+                    Role::Observer => *role_read_count < MAX_OBSERVER_READS,
                 };
             let has_turn = peer.reserved_bucket.try_take(now, peer_rate, 0.0) || backlog <= max_idle_backlog;
             if !has_turn || queues.get_queued_bytes(member) >= MAX_PEER_BACKLOG || (result.is_err() && !may_read) {
@@ -173,7 +176,7 @@ impl Responder {
                 backlog += self.send_result(limits, owner, lookup, found, transmits);
             } else {
                 storage.start_lookups(owner, &[lookup]);
-                (peer.read_count, self.read_count) = (peer.read_count + 1, self.read_count + 1);
+                (peer.read_count, *role_read_count) = (peer.read_count + 1, *role_read_count + 1);
                 peer.deferred_cost += READ_COST;
             }
             let peer = &mut self.peers[member];
@@ -193,7 +196,8 @@ impl Responder {
         found: Found,
         transmits: &mut Vec<Transmit>,
     ) {
-        (self.peers[member].read_count, self.read_count) = (self.peers[member].read_count - 1, self.read_count - 1);
+        self.peers[member].read_count -= 1;
+        self.read_counts[self.peers[member].role as usize] -= 1;
         self.send_result(limits, owner, lookup, found, transmits);
     }
 

@@ -3,13 +3,14 @@
 //! The feed is a stream of its own, which merges the changes of any number of frames into one. More observers therefore get
 //! their reports less often, and neither delay a vote nor add work to a frame for the voters.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Announcer;
 use crate::config::Limits;
 use crate::flow::Allowances;
 use crate::types::{MemberId, Transmit};
-use crate::wire::{FrameRequest, Packet, StreamKind};
+use crate::wire::{FrameRequest, StreamKind};
 
 /// The frames take at most this share of the uplink, and [`MAX_RATE`].
 const UPLINK_SHARE: f64 = 0.05;
@@ -22,41 +23,43 @@ pub struct ObserverFeed {
     /// The number of the source's last frame of reports that `announcer` has.
     copied_number: u64,
     ready_at: Duration,
+    requests: BTreeMap<MemberId, FrameRequest>,
 }
 
 impl ObserverFeed {
     /// `stream` must differ from that of the source, because a member that changes its role keeps its position.
     pub fn new(stream: u32) -> Self {
-        Self { announcer: Announcer::new(stream), copied_number: 0, ready_at: Duration::ZERO }
+        Self {
+            announcer: Announcer::new(stream),
+            copied_number: 0,
+            ready_at: Duration::ZERO,
+            requests: BTreeMap::new(),
+        }
     }
 
-    /// Subscribes `peer` to the reports of `source`, and returns the parts of its merged frame. Observers get no votes.
-    pub fn handle_request(
+    /// Holds `request` until the feed is current. An observer that recovers must not get an older state than its previous process
+    /// has had from queries. Observers get no votes.
+    pub fn queue_request(&mut self, peer: MemberId, request: FrameRequest) {
+        self.requests.extend((request.since.kind == StreamKind::Reports).then_some((peer, request)));
+    }
+
+    /// Sends the new reports of `source` if the rate allows it, and then returns the requests that `announcer` may answer.
+    pub fn poll_frames(
         &mut self,
         now: Duration,
+        limits: &Limits,
         source: &Announcer,
-        peer: MemberId,
-        request: &FrameRequest,
-    ) -> Vec<Packet> {
-        if request.since.kind != StreamKind::Reports {
-            return Vec::new();
-        }
-        if self.announcer.subscriber_count() == 0 {
-            self.announcer.copy_reports(now, source, &mut self.copied_number, &mut Vec::new());
-        }
-        self.announcer.handle_request(now, peer, request)
-    }
-
-    /// Sends the new reports of `source`, if the rate allows it.
-    pub fn poll_frames(&mut self, now: Duration, limits: &Limits, source: &Announcer, transmits: &mut Vec<Transmit>) {
-        if self.announcer.subscriber_count() == 0 || now < self.ready_at {
-            return;
+        transmits: &mut Vec<Transmit>,
+    ) -> BTreeMap<MemberId, FrameRequest> {
+        if (self.announcer.subscriber_count() == 0 && self.requests.is_empty()) || now < self.ready_at {
+            return BTreeMap::new();
         }
         let first_transmit = transmits.len();
         self.announcer.copy_reports(now, source, &mut self.copied_number, transmits);
         let costs = transmits[first_transmit..].iter().map(|transmit| Allowances::PACKET_COST + transmit.bytes.len());
         let rate = (limits.uplink_rate * UPLINK_SHARE).min(MAX_RATE);
         self.ready_at = now + Duration::from_secs_f64(costs.sum::<usize>() as f64 / rate);
+        std::mem::take(&mut self.requests)
     }
 }
 
@@ -81,10 +84,7 @@ mod tests {
     fn measure_feed(observer_count: u16) -> (usize, usize) {
         let (mut source, mut feed, limits) = (Announcer::new(1), ObserverFeed::new(2), create_limits(4));
         for peer in (0..observer_count).map(MemberId) {
-            assert_eq!(
-                feed.handle_request(Duration::ZERO, &source, peer, &create_request(StreamKind::Reports)).len(),
-                1
-            );
+            feed.announcer.handle_request(Duration::ZERO, peer, &create_request(StreamKind::Reports));
         }
         let mut transmits = Vec::new();
         for index in 0..400 {
@@ -107,10 +107,14 @@ mod tests {
     }
 
     #[test]
-    fn observer_cannot_subscribe_to_votes() {
-        let mut feed = ObserverFeed::new(2);
-        let parts =
-            feed.handle_request(Duration::ZERO, &Announcer::new(1), MemberId(9), &create_request(StreamKind::Votes));
-        assert_eq!((parts.len(), feed.announcer.subscriber_count()), (0, 0));
+    fn request_for_reports_waits_for_the_next_frame_and_one_for_votes_is_dropped() {
+        let ready_at = Duration::from_secs(1);
+        let mut feed = ObserverFeed { ready_at, ..ObserverFeed::new(2) };
+        feed.queue_request(MemberId(8), create_request(StreamKind::Reports));
+        feed.queue_request(MemberId(9), create_request(StreamKind::Votes));
+        let poll_peers = |now| {
+            Vec::from_iter(feed.poll_frames(now, &create_limits(4), &Announcer::new(1), &mut Vec::new()).into_keys())
+        };
+        assert_eq!([ready_at / 2, ready_at].map(poll_peers), [vec![], vec![MemberId(8)]]);
     }
 }

@@ -1,7 +1,7 @@
 //! Slots of a roster version that is no longer the current one.
 
 use super::*;
-use crate::roster::{Budget, Member, RosterDraft, RosterHistory, SignedRoster};
+use crate::roster::{Budget, Member, Role, RosterDraft, RosterHistory, SignedRoster};
 use crate::wire::TagSize;
 
 fn list_members(member_count: u16) -> Vec<Member> {
@@ -33,6 +33,22 @@ fn full_window_of_an_old_version_leaves_room_in_the_current_one() {
     assert!(!node.broadcast.has_window_room(create_slot(1, 17, 0), signing_key));
     let copy = create_second_version_header(17, None);
     assert_eq!(node.broadcast.check_admission(copy.reference(), signing_key), Admission::Store);
+}
+
+#[test]
+fn originals_of_an_accept_fit_although_their_sender_has_become_one_of_many_observers() {
+    let (mut node, signing_key) = (TestNode::new(10), create_key(1).public_keys().signing);
+    change_roster(&mut node, |draft| {
+        draft.members = list_members(1000);
+        (10..1000).chain([1]).for_each(|index| draft.members[index].role = Role::Observer);
+    });
+    let originals = create_chain(create_slot(1, 1, 0), None, 200, 0);
+    assert!(node.broadcast.get_window(MemberId(1)).message_count < 100);
+    node.broadcast.expect_messages(MemberId(1), originals[199].slot());
+    for header in &originals {
+        assert_eq!(node.broadcast.check_admission(header.reference(), signing_key), Admission::Store);
+        node.store_headers(std::slice::from_ref(header));
+    }
 }
 
 #[test]
