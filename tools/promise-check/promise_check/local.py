@@ -16,7 +16,7 @@ from .federation import Node, change_roster, load_nodes, prepare_federation, sta
 from .partitions import set_partition
 from .publishers import Workload
 from .record import Fault
-from .recorder import record_history
+from .recorder import record_history, wait_until
 
 DEFAULT_FAULT_KINDS = (
     "kill",
@@ -43,11 +43,14 @@ LOCAL_FAULT_KINDS = (
     "long-kill",
     "long-partition",
     "switch",
+    "damage",
 )
 # A starved node runs for 2% of the time.
 STARVED_RUN_SECONDS = 0.004
 STARVED_STOP_SECONDS = 0.196
 UPGRADE_DOWNTIME_SECONDS = 5
+START_TIMEOUT_SECONDS = 30
+SECTOR_SIZE = 512
 # Longer than a retention of 8 MiB lasts at the default rate.
 LONG_OUTAGE_SECONDS = 20
 
@@ -93,6 +96,14 @@ class FaultInjector:
     def add_fault(self, kind: str, start: float, nodes: list[Node]) -> None:
         self.faults.append(Fault(kind, start, time.time(), tuple(node.name for node in nodes)))
 
+    def zero_sectors(self, directory: Path) -> None:
+        """Zeroes one sector in every third file."""
+        for path in sorted(path for path in directory.rglob("*") if path.is_file()):
+            if (sector_count := path.stat().st_size // SECTOR_SIZE) and self.generator.random() < 1 / 3:
+                with path.open("r+b") as file:
+                    file.seek(self.generator.randrange(sector_count) * SECTOR_SIZE)
+                    file.write(bytes(SECTOR_SIZE))
+
     def restart_nodes(self, kind: str, nodes: list[Node], downtime: float) -> None:
         """A node's first kill also takes the backup that a later restore uses."""
         start = time.time()
@@ -104,6 +115,8 @@ class FaultInjector:
                 directory.mkdir()
             if kind == "restore":
                 shutil.copytree(self.backups[node], directory, dirs_exist_ok=True)
+            if kind == "damage":
+                self.zero_sectors(directory)
             if kind == "kill" and node not in self.backups and len(self.backups) < 3:
                 self.backups[node] = shutil.copytree(directory, directory.with_suffix(".backup"))
         time.sleep(downtime)
@@ -112,7 +125,9 @@ class FaultInjector:
 
     def apply_change(self, change: str, member: Node, recipient: Node) -> int:
         version = change_roster(self.binary, self.federation, change, member.name)
-        Connection(self.federation, recipient).apply_roster(self.federation, version)
+        connection = Connection(self.federation, recipient)
+        wait_until(lambda: connection.send_request("/v1/status").status == 200, START_TIMEOUT_SECONDS)
+        connection.apply_roster(self.federation, version)
         return version
 
     def replace_key(self, kind: str, member: Node, recipient: Node, downtime: float) -> None:
@@ -207,7 +222,7 @@ class FaultInjector:
             self.partition_nodes(shuffled[: self.generator.randint(1, len(shuffled) // 2)], 1 + downtime)
         elif kind == "starve":
             self.starve_node(shuffled[0], 6 + 2 * downtime)
-        elif kind == "wipe":
+        elif kind in ("wipe", "damage"):
             self.restart_nodes(kind, shuffled[:1], downtime)
         elif kind == "immediate-wipe":
             self.restart_nodes("wipe", shuffled[:1], 0)

@@ -8,7 +8,19 @@ from typing import Any
 
 from .federation import Node, list_applied_rosters, load_keys, load_nodes
 
-FAULT_KINDS = ("power_loss", "kill", "pause", "partition", "wipe", "restore", "stop", "starve", "rotate", "revoke")
+FAULT_KINDS = (
+    "power_loss",
+    "kill",
+    "pause",
+    "partition",
+    "wipe",
+    "restore",
+    "damage",
+    "stop",
+    "starve",
+    "rotate",
+    "revoke",
+)
 # The schedule without the faults, which are known only after the run.
 RUN_FILE_NAME = "run.json"
 # The latency limit plus the totality limit.
@@ -112,6 +124,8 @@ def convert_faults(faults: list[Fault], nodes: list[Node]) -> list[TimedEvent]:
         events.append((fault.start, {"suspend": targets}))
         if fault.kind in ("wipe", "restore"):
             events += [(fault.end, {"lose_disk": target}) for target in targets]
+        if fault.kind == "damage":
+            events += [(fault.end, {"damage_disk": target}) for target in targets]
         suspended = {target for other in continuing for target in resolve_targets(other, nodes)}
         events.append((fault.end, {"resume": [target for target in targets if target not in suspended]}))
     return events
