@@ -41,6 +41,7 @@ LOCAL_FAULT_KINDS = (
     "role",
     "partition",
     "long-kill",
+    "long-pause",
     "long-partition",
     "switch",
     "damage",
@@ -238,10 +239,10 @@ class FaultInjector:
                 raise ValueError("--fault-kinds needs kill before restore, because kill takes the backup")
             self.restart_nodes(kind, [self.generator.choice(list(self.backups))], downtime)
         else:
-            paused = minority if kind == "pause" else shuffled[: len(shuffled) // 2 + 1]
+            paused = minority if kind in ("pause", "long-pause") else shuffled[: len(shuffled) // 2 + 1]
             start = time.time()
             self.signal_nodes(paused, signal.SIGSTOP)
-            time.sleep(1 + 2 * downtime)
+            time.sleep(LONG_OUTAGE_SECONDS if kind == "long-pause" else 1 + 2 * downtime)
             if kind == "isolate-wipe":
                 # The wiped node has pending messages that only a minority has seen.
                 self.restart_nodes("wipe", shuffled[-1:], 0)
