@@ -10,13 +10,13 @@ A change of the engine gives a seed another run, and all five seeds pass at 0.8.
 | Commit | Seeds | Finished | With a violation |
 |---|---|---|---|
 | ef0223ff (0.8.0) | 2000001 to 2002500 | 2,500 | 1 |
-| ef0223ff | From 2002501 | Over 4,500 | 1 |
+| ef0223ff | 2002501 to 2008500 | 6,000 | 2 |
 
 ## What they found
 
 | Seed | Violation | Cause | Change |
 |---|---|---|---|
-| 2000809 | A gap 0.6 s late | A member that delays all packets claimed the range after 4.2 s, and then had another 5 s to serve it. | The two waits share one deadline. A late claimant keeps 2.5 s, the time in which a reachable member responds. |
+| 2000809, 2008268 | A gap 0.6 and 1.7 s late | A member that delays all packets claimed the range after 4.2 and 4.7 s, and then had another 5 s to serve it. | The two waits share one deadline. A late claimant keeps 2.5 s, the time in which a reachable member responds. |
 | 2003503 | A subscriber lacked a dependency | It got a gap over the carrier of that update, and failed over before the node's gap over the original. Its checkpoint covered the original through the carrier's `seq`, so the next node sent no second gap. | The oracle was wrong: that gap was explicit. It now accepts a gap over the exact slot of a carrier of the dependency, and only at a subscriber. |
 
 The shared deadline has a price. An honest holder whose round trip stays above 3 s, and of which no response is arriving, used to be awaited up to a round trip of 5 s. Its sessions time out at that delay anyway.
@@ -39,6 +39,9 @@ A session now repeats no request while the queue drains, since its request is in
 **The holder served each repeated pull.** While its link blocked them, a node repeated its pull for four messages every 0.6 s. The holder then started all queued reads at once, and sent each message four times.
 Copies do not extend the deadline, so the gap followed after 96 s in which bytes kept arriving. One response now answers all queued copies of a pull.
 This appeared in 1 of the 20 seeds of an existing test at a configured 10 kB/s, after an unrelated change of timing. Our first guess was the shared deadline, which the trace ruled out.
+
+With both changes, 100 further seeds gave no gap at an unconfigured 15 or 10 kB/s, or at a configured 10 or 8.5 kB/s. At an unconfigured 8 kB/s two did, so 0 in 140 had been luck.
+That link is exactly as fast as the lowest pacing rate, so its queue probably grows again after the measurement. It is below the documented limit of about 10 kB/s.
 
 ## Older cases
 

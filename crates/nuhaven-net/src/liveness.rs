@@ -135,3 +135,17 @@ impl Liveness {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn postponed_request_is_repeated_only_after_a_further_interval() {
+        let mut liveness = Liveness::new(Duration::ZERO, Duration::from_millis(100));
+        liveness.record_request(Duration::ZERO, 1);
+        assert_eq!(liveness.get_retry_time(true), Some(RETRY_INTERVAL));
+        liveness.postpone_timeout(RETRY_INTERVAL);
+        assert_eq!(liveness.get_retry_time(true), Some(2 * RETRY_INTERVAL));
+    }
+}

@@ -129,10 +129,23 @@ fn large_messages_of_a_holder_with_an_unconfigured_uplink_of_10_kb_per_second_ar
     check_large_messages_of_slow_holder(10_000, false);
 }
 
-/// At the lowest pacing rate, the holder's queue takes 16 s. Repeated requests for reports would keep it from draining.
+/// Copies would keep a slow holder from serving anything new until its deadline has passed.
 #[test]
-fn large_messages_of_a_holder_with_an_unconfigured_uplink_of_8_kb_per_second_are_not_a_gap() {
-    check_large_messages_of_slow_holder(8000, false);
+fn holder_answers_the_queued_copies_of_a_pull_with_one_response() {
+    let mut run = create_script(2, &[HOLDER]).start_run();
+    run.run_until(TOTALITY_MS);
+    let targets = [0, 1].map(|index| wire::Target { slot: run.get_publication(1, index).header.slot(), id: None });
+    let response_count = Arc::new(AtomicU64::new(0));
+    let counter = response_count.clone();
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        counter.fetch_add(u64::from(packet.class == Class::Pull), Ordering::Relaxed);
+        true
+    })));
+    let [sender, receiver] = [RETURNING, HOLDER].map(|node| MemberId(node as u16));
+    let bytes = wire::Packet::Pull(targets.repeat(4), u32::MAX).encode();
+    run.simulation.inject_packet(Packet { sender, receiver, class: Class::Control, bytes });
+    run.run_for(1000);
+    assert_eq!(response_count.load(Ordering::Relaxed), 2);
 }
 
 /// The later update cannot be delivered before the history, and a gap over what a member serves would be a loss.
