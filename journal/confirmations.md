@@ -38,7 +38,7 @@ As of release 0.8.0. The [manual](../docs/cli.md#confirmations) has the summary.
 | A node | What `subscribe` does |
 |---|---|
 | Alters a record | Warns, and stops reading that node. It fails once fewer than `K` are left |
-| Omits a record | Warns when the node sends a later record of that sender, or still reports no lag 10 s later |
+| Omits a record | Warns when the node sends a later record of that sender, or still reports no lag 10 s later. Those start again when it connects, reports a lag, or sends a record 5 s after another node |
 | Sends a record or gap that `K` others pass without it | Warns, and prints nothing. A `late` record of an earlier incarnation counts as that too |
 | Disagrees, and neither side has `K` | Prints a gap if one of them reports a gap there. Otherwise it fails before that record, and names both sides |
 

@@ -209,7 +209,7 @@ impl ConfirmedSubscription {
     }
 
     fn handle_read(&mut self, (index, reader, result): Read) {
-        let node = &mut self.nodes[index];
+        let (node, now) = (&mut self.nodes[index], Instant::now());
         let omitted_key = match result {
             Err(failure) => {
                 node.failure = Some(failure.clone());
@@ -220,21 +220,26 @@ impl ConfirmedSubscription {
                 return;
             }
             Ok(Event::Delivery(delivery)) => {
-                let omitted_key =
-                    node.awaited.record_range(delivery.sender_id, delivery.get_origin_seq(), delivery.get_origin_seq());
+                let omitted_key = node.awaited.record_range(
+                    now,
+                    delivery.sender_id,
+                    delivery.get_origin_seq(),
+                    delivery.get_origin_seq(),
+                );
                 self.tally.add_delivery(index, delivery);
                 omitted_key
             }
             Ok(Event::Gap(gap)) => {
-                let omitted_key = node.awaited.record_range(gap.sender_id, gap.first_seq, gap.last_seq);
+                let omitted_key = node.awaited.record_range(now, gap.sender_id, gap.first_seq, gap.last_seq);
                 self.tally.add_gap(index, gap);
                 omitted_key
             }
             Ok(Event::Heartbeat(Heartbeat { state, lag_ms })) => {
                 node.checkpoint.clone_from(reader.subscription.checkpoint());
                 if !self.options.is_healthy(state, lag_ms) {
+                    node.awaited.restart_timeout(now);
                     self.add_warning(index, WarningKind::Health, format!("is behind (state {})", state.as_str()));
-                } else if let Some(key) = node.awaited.take_overdue(Instant::now()) {
+                } else if let Some(key) = node.awaited.take_overdue(now) {
                     let text = format!(
                         "omits the record at {}: it reports no lag {OMISSION_TIMEOUT:?} after another node has sent it",
                         describe_key(key)
@@ -247,7 +252,11 @@ impl ConfirmedSubscription {
                 self.add_warning(index, WarningKind::Health, format!("has failed: {error}; reconnecting"));
                 None
             }
-            Ok(Event::Connected { .. } | Event::Alias(_)) => None,
+            Ok(Event::Connected { .. }) => {
+                node.awaited.restart_timeout(now);
+                None
+            }
+            Ok(Event::Alias(_)) => None,
         };
         // The tally decides whether an open record exists.
         if let Some(key) = omitted_key.filter(|&(sender_id, seq)| self.checkpoint.contains(sender_id, seq)) {
