@@ -48,6 +48,21 @@ A test of `fork` found that parent and child drew the same idempotency keys from
 - Not tried: encoding and uploading the next request during the current one, which could use that quarter.
 - One run each on the same machine: 5,300 per second through `nuhaven batch` and 201 per second of 64 KiB, both with the default budget, and 54 per second in a loop of `publish`.
 
+## On an idle machine
+
+The same benchmark, alternately, on 32 otherwise idle cores:
+
+| Build | Updates per second |
+|---|---|
+| Before | 13,199, 13,445, 14,807 |
+| After the three changes below | 15,695, 15,206, 15,390 |
+
+So the earlier misses came from the load. The changes were timed only together; the shares are from profiles under load.
+
+- A poll visits only the waiters that have changed. The scan was about 10% of the engine thread, against the 2% above.
+- The client encodes the next request during the current one. It still uploads that only after the previous one is saved.
+- Lines are split with `memchr`, which was a ninth of the node's HTTP thread.
+
 ## Client throughput in release 0.8.0
 
 Updates of 1 KiB per second, in runs of 100,000 with four nodes on loopback and their data in memory. Other work took most of the 32 AMD EPYC cores, and the slower runs are the busier ones.

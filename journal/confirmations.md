@@ -29,7 +29,22 @@ A dependency through records that the filter skips is invisible in the signed da
 
 500 seeded histories, with a liar that omits, adds, replaces and reorders records and claims gaps. The first version failed one: a liar that sent a false record and a gap over it got a gap printed. A node's gap now counts only if it has not sent the record.
 The end-to-end tests put an editing proxy in front of a real node. Replaying 41,243 records from three nodes took 18.4 s against 2.8 s from one without verification, in one run on a busy machine: each copy is parsed and verified by itself, on one thread.
-The latency on a link of 2 Mbit/s at peak was not measured.
+
+## On a slow link
+
+`python/tests/benchmark_confirmations.py`: ten processes at 2,000 updates/s with the usual sizes, and a subscriber with `--near` whose three nodes share a token bucket of 2 Mbit/s with a queue of 400 ms. The link and the federation have no propagation delay.
+The times are from the call of `publish` to the subscriber's output, for 60 urgent updates each on an idle machine.
+
+| The third node | Median | Maximum |
+|---|---|---|
+| Omits every record | 149 ms | 837 ms |
+| Alters them | 146 ms | 227 ms |
+| Fills the link with heartbeats | 239 ms | 1,293 ms |
+
+At a load average of 130, the maxima for the first and the last were 993 and 1,697 ms. Ten members hide one cost: a filtered stream reports its position with 45 bytes per sender, at doubling intervals of up to 300 s.
+With 3,000 senders and three nodes, that is 405 KB, or 1.6 s of this link. It is calculated, and not fixed. Sending the report in parts would delay the end of `--no-follow`, which waits for it.
+
+An honest node was reported for an omission after an outage of 10 s, because its heartbeats state no lag in the middle of a backlog. Its timeout now starts again at each sign that it is behind.
 
 ## Exact rules
 

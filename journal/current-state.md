@@ -53,19 +53,61 @@ So a node settles for what is left once so many members lack the range that no p
 
 A link to a fetched entry stays unverified, because `links` promises that the node has delivered the message.
 
+## Before the history
+
+The fetch first ran only at a ready node, so a returning shelter saw the newest order after its whole backlog.
+
+| Option | Verdict |
+|---|---|
+| Insert the fetched entries into the table, and skip their records later | Evictions depend on the sequence of records, so nodes would disagree about a sender above its limit. The ring of transitions and the listings for peers would be wrong meanwhile |
+| Answer without `provisional` once the entries are fetched | The answer must be under 5 s old. Listings have no tombstones, so that needs all of them again every 5 s: 94 rounds at 3,000 members. A follower from its cursor would also replay older revisions over newer ones |
+| Pause the history until the state is fetched | An undecidable range would stop the catch-up. Rounds already get their share of the link |
+| **A second index that only provisional queries read (kept)** | It cannot change a complete answer. Its messages lie unreferenced in the same files, and the fetch after a gap takes them from there |
+
+Seven processes, 1,001 entries of 1 KiB, a backlog of 82 MB with the order at its end, and a wiped node behind a token bucket of 20 Mbit/s. Three runs of each, in pairs on a loaded machine:
+
+| Seconds from the start | Release 0.8.0 | With the prefetch |
+|---|---|---|
+| A provisional query has the order | 40.3, 40.4, 39.3 | 1.9, 2.5, 1.1 |
+| It has all entries | The same | 5.1, 5.8, 4.1 |
+| A query is complete | The same | 41.3, 41.0, 40.0 |
+
+A subject that changes between the choice of a range and its listing is absent until the next cycle. The prefetch has not run with a committee of 128, where listings take 5 KB per entry.
+
+## The cost of a subject
+
+The store's benchmark with `--attributes --current-state --rate 2000` has 2,400 senders and 100,000 subjects. Three runs each of 30,000 updates of 1 KiB, on a disk and a loaded machine:
+
+| Variant | CPU per update |
+|---|---|
+| Release 0.8.0 | 7.4, 8.9, 9.2 µs |
+| **Reserved rates computed once per roster, and attributes decoded once (kept)** | 6.8, 7.5, 7.7 µs |
+| Also a prefetch of the next message's cache lines | 6.1, 8.0, 8.2 µs |
+| Also no write of the messages, as a bound for every design that avoids the copy | 5.3, 6.1, 6.7 µs |
+
+The guess that the copy is the cost was wrong: without the write, it stays above 4 µs. The rest is flat, and looks like cache misses in the index and the messages. Most of the kept gain is a cost per roster version, which a short run overstates.
+Copying only before a segment is pruned was rejected for that reason, and because retention by age waits for no reader: a federation that restarts with a lower limit would lose its entries. **The limit of 3% is missed if over about half of the updates have a subject.**
+
+## Reinstated members
+
+Release 0.8.0 removed the entries of the members that the current roster revokes. A node that missed both a revocation and the reinstatement kept the entries of the stolen key. An update is now no entry if any later version revokes its sender.
+The files record that version, so a node that leaves the revoking branch of a fork fetches the removed entries again.
+
 ## Followers
 
 Released streams promise that every record matches the filter, so departures are sent only after a cursor of `/v1/state`, or with `state=true`. Sending every non-matching update with a subject would defeat the filter.
 A set of matching keys per stream cannot be rebuilt for a resumed cursor. One shared ring of the replaced attributes serves any cursor in it, and an older one gets 410.
 
+`state --follow` first exited at a restart or a gap of its node. The client now keeps each entry's record without its payload, reads the state again, and reports the differences. It marks a removal with `leaves_filter`, which released readers already handle; a new kind of line would have been ignored by them.
+
 ## Feeds
 
 `feedparser` 6.0.14 took an entry's id for its link until the entry had a link of type `text/html`. GDAL 3.12.4 opened the GeoJSON with `GeoJSON:`, but not through `/vsicurl/`, which `pyogrio` uses for a plain URL and which needs a size and ranges.
-Both now open the feeds over HTTP with a password, and GDAL opens the Atom feed too. That check is not part of CI.
+Both now open the feeds over HTTP with a password, and GDAL opens the Atom feed too. `python/tests/test_agency_trial.py` repeats that, except for the last.
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/current-state.md) has the summary.
+As of release 0.9.0. The [manual](../docs/current-state.md) has the summary.
 
 A sender that signs more loses its oldest entries above 125% of its limit. That depends only on its updates and their roster versions, so it is the same at every node that has delivered them all.
 An honest sender can get there only if it adds subjects while its own state is incomplete, or if its limit falls by a fifth while updates are queued.
@@ -79,3 +121,8 @@ The fetch after a gap takes 256 entries per round:
 If more than 335 sample members lack the range too, their listings count as well. A node answers one request at a time, in turn, with up to an eighth of its uplink.
 
 While silent members could still supply the proof, the node waits.
+
+The prefetch starts once the roster is confirmed and the backlog is known: at once with an empty log, and else at a lag of 5 s. For each sender with a backlog, it lists that backlog and then the earlier entries, with the same thresholds.
+It repeats after a pause of 5 s, or of four times its duration. A sender's prefetched entries are dropped once the log has passed them, and at a restart.
+
+While an older roster version is missing, a sender that has an entry under an earlier key counts as incomplete.
