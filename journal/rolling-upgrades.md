@@ -55,7 +55,7 @@ What that node then does:
 |---|---|
 | Exit | Rejected. Its clients would lose their history and their outbox, and a service manager would restart it in a loop |
 | Upgraded members refuse its handshakes | Rejected. It could not fetch the proof, nor a version that replaces a mistaken one |
-| **Keep the previous roster, and report `cut_off` with `upgrade_required`** | Chosen. To the protocol, it is a member that has not got the roster yet, which is already safe |
+| **Keep the previous roster, and report `cut_off` with `upgrade_required`** | Chosen. To the protocol, it is a member that has not got the roster yet, which I took to be safe |
 
 I expected that last option to need no further code. It passed the test for loss, but a look at the counters showed a loop: the node saw votes for messages of the new roster, pulled them, could not verify them, and pulled again.
 It now postpones its pulls. For 10,000 updates of 1 KiB in 24 s, one run each:
@@ -65,11 +65,15 @@ It now postpones its pulls. For 10,000 updates of 1 KiB in 24 s, one run each:
 | Before | 79,231 | 110 MB | 1.6 s |
 | After | 0 | 22 MB | 0.9 s |
 
-Pulls of history that its sample has pruned still run, so that a gap keeps its meaning. With five of seven members retaining 4 MiB, the node delivered all 10,001 updates after its upgrade, its own pending one included.
+A model-labelled review then showed that it was not safe either. A node that lacks a roster normally gets it within seconds. This one kept counting votes under its old roster for as long as it ran, while retired keys
+could grow beyond a fifth of that roster. It now treats its roster as unconfirmed, like a node that returns from a pause, and so counts no vote or report.
+
+With five of seven members retaining 4 MiB, the node delivered all 10,001 updates after its upgrade, its own pending one included.
 
 The check is in the node, not in `SignedRoster::verify`. There it would have broken every old client that only verifies signatures.
 
 `roster apply` refuses to raise the number until a quorum of the node's sample supports it. Requiring all responsive members would let one hostile member block every upgrade.
+The first version took `commit_threshold` for the quorum, which is 309 of 512 where a message needs 357, and so allowed a change that stalls the federation. Its test had ten members, where the two are equal. The same review found it.
 
 ## Each member's release
 

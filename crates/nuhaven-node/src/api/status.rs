@@ -121,7 +121,7 @@ fn describe_status(api: &Api, snapshot: &Snapshot) -> Status {
         sample: SampleStatus {
             size: engine.sample_size,
             responsive: engine.responsive_sample_size,
-            required: thresholds.echo_threshold.max(thresholds.ready_threshold).max(thresholds.commit_threshold).into(),
+            required: thresholds.get_quorum_size(),
             subscribers: engine.subscriber_count,
         },
         buffers: Buffers {

@@ -117,6 +117,14 @@ impl Engine {
         for roster in self.roster_sync.handle_packet(now, peer, packet, &mut self.rosters, frontier) {
             self.handle_new_roster(&roster);
         }
+        // The roster stays outdated until the upgrade, and its retired keys may outvote the honest members.
+        if self.needs_upgrade() && self.confirmation.is_confirmed() {
+            self.confirmation.restart_count(now);
+        }
+    }
+
+    pub(super) fn needs_upgrade(&self) -> bool {
+        self.roster_sync.get_required_upgrade(&self.rosters).is_some()
     }
 
     pub(super) fn poll_roster_sync(&mut self) {
@@ -144,7 +152,9 @@ impl Engine {
 
     fn try_confirm_roster(&mut self) {
         let is_held = |roster| is_in_history(&self.rosters, roster);
-        if self.confirmation.try_finish(self.member_id, self.broadcast.samples().current(), is_held) {
+        if !self.needs_upgrade()
+            && self.confirmation.try_finish(self.member_id, self.broadcast.samples().current(), is_held)
+        {
             self.voter_inputs.splice(..0, self.unconfirmed_inputs.drain(..).map(|(_, peer, input)| (peer, input)));
         }
     }

@@ -46,7 +46,7 @@ impl Engine {
         if !self.durability.is_congested() {
             let max_window_bytes = self.broadcast.backlog_size().get_max_pulled_bytes() as usize;
             // Such a node would drop each message of the new roster, and pull it again.
-            let needs_upgrade = self.roster_sync.get_required_upgrade(&self.rosters).is_some();
+            let needs_upgrade = self.needs_upgrade();
             let plan_pull = |slot: Slot, certainty| {
                 let Some(target) = find_target(&self.broadcast, &self.damaged, slot) else { return PullPlan::Cancel };
                 if !self.broadcast.try_start_pull(slot) {

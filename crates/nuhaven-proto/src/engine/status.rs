@@ -35,7 +35,7 @@ impl Engine {
     }
 
     pub fn mode(&self) -> Mode {
-        if self.roster_sync.get_required_upgrade(&self.rosters).is_some() {
+        if self.needs_upgrade() {
             Mode::Disconnected
         } else if self.recovery.is_some() {
             Mode::Recovering

@@ -37,6 +37,11 @@ pub struct Thresholds {
 }
 
 impl Thresholds {
+    /// The voting members of a sample that a new message needs in order to pass every threshold.
+    pub fn get_quorum_size(&self) -> usize {
+        self.echo_threshold.max(self.ready_threshold).max(self.commit_threshold).into()
+    }
+
     /// No count reaches these, so only delivery reports and descendants decide.
     pub const UNREACHABLE: Self = Self {
         sample_size: 0,

@@ -35,7 +35,7 @@ impl Roster {
     /// Checks that a quorum remains if this version raises the requirement of `previous`. `max_wire_versions` are those of
     /// the ready members of this node's sample. A stricter rule would let one hostile member block the change.
     pub fn check_upgraded_members(&self, previous: &Self, max_wire_versions: &[u8]) -> Result<(), RosterError> {
-        let (wire_version, required_count) = (self.min_wire_version, previous.thresholds.commit_threshold.into());
+        let (wire_version, required_count) = (self.min_wire_version, previous.thresholds.get_quorum_size());
         let upgraded_count = max_wire_versions.iter().filter(|&&version| version >= wire_version).count();
         if wire_version <= previous.min_wire_version.max(MIN_WIRE_VERSION) || upgraded_count >= required_count {
             return Ok(());

@@ -176,6 +176,9 @@ fn nodes_upgrade_and_roll_back_one_at_a_time_without_loss() {
         let pull_count = network.read_counter(2, "pull_requests");
         (0..5).for_each(|_| network.wait_for_progress(Some(2)));
         assert_eq!(network.read_counter(2, "pull_requests"), pull_count);
+        // The backlog would grow by all these updates if the node still counted votes under its outdated roster.
+        let backlog_count = network.wait_for_state(2, "cut_off")["backlog_messages"].as_u64().unwrap();
+        assert!(backlog_count < status["backlog_messages"].as_u64().unwrap() + 25 * BATCH_SIZE as u64);
         network.stop_node(2, Signal::TERM);
         network.start_node(2, old_binary);
     }

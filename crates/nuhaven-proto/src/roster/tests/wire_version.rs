@@ -74,11 +74,13 @@ fn requirement_cannot_be_lowered() {
 
 #[test]
 fn raising_the_requirement_needs_a_quorum_of_upgraded_members() {
-    let (first, wire_version) = (create_chain(10, 1).remove(0), MAX_WIRE_VERSION + 1);
-    let (second, required_count) =
-        (create_requiring(&first, wire_version).unwrap(), first.roster().thresholds.commit_threshold.into());
+    let (first, wire_version) = (create_chain(300, 1).remove(0), MAX_WIRE_VERSION + 1);
+    let (second, required_count) = (
+        create_requiring(&first, wire_version).unwrap(),
+        first.roster().thresholds.ready_threshold.max(first.roster().thresholds.echo_threshold).into(),
+    );
     let check_step = |previous: &SignedRoster, upgraded_count| {
-        let versions = Vec::from_iter((0..10).map(|index| wire_version - u8::from(index >= upgraded_count)));
+        let versions = Vec::from_iter((0..300).map(|index| wire_version - u8::from(index >= upgraded_count)));
         second.roster().check_upgraded_members(previous.roster(), &versions)
     };
     let upgraded_count = required_count - 1;
