@@ -83,10 +83,12 @@ With 3,000 members, of which four ran, the first call took 2.1 s, about 0.4 s of
 ## The test
 
 A switch at run time would have put a test's code into the product, and would not have shown that two builds work together. `build_next_release.py` instead edits a copy of the sources: release 0.10.0, wire versions 8 to 9, and a new
-packet kind in answer to every vote and shard packet. The build takes about 9 CPU minutes.
+packet kind in answer to every vote and shard packet. The build takes about 7 CPU minutes.
 
 Seven nodes each have a publisher of up to 100 updates per second, and a subscriber. The test upgrades them one at a time, rolls one back with SIGKILL, requires version 9, and upgrades that node again.
-In two runs, every subscriber had all 18,170 and 23,390 updates once and in causal order. A replaced node was ready after 0.3 to 0.6 s.
+In four runs, every subscriber had all 22,950 to 23,360 updates once and in causal order. A replaced node was ready after 0.3 to 0.6 s.
+
+The test first expected `saved` in every response, and failed when a stopping node correctly answered `pending`. It now follows such an update in the outbox.
 
 It shows the mechanism only. The next real release must run it with the binary of 0.9.0 as `NUHAVEN_BINARY`.
 

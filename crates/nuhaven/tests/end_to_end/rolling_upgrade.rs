@@ -128,8 +128,18 @@ impl LoadedNetwork {
         for (index, publisher) in self.publishers.into_iter().enumerate() {
             let publisher = publisher.expect_success();
             let input = fs::read_to_string(self.testnet.resolve_path(&format!("input-{index}"))).unwrap();
-            assert_eq!(publisher.read_fields("state"), vec!["saved"; input.lines().count()]);
-            ids.extend(publisher.read_fields("id"));
+            let receipts = publisher.read_json_lines();
+            assert_eq!(receipts.len(), input.lines().count(), "publisher {index}");
+            for mut receipt in receipts {
+                // A node that stops answers its waiting requests with 202, and sends their updates after its restart.
+                if receipt["state"] != "saved" {
+                    println!("publisher {index} has got the state {}", receipt["state"]);
+                    let arguments = format!("outbox {} --wait --json", receipt["outbox_id"].as_str().unwrap());
+                    receipt = self.testnet.spawn_client(index, &arguments).expect_json();
+                }
+                assert_eq!(receipt["state"], "saved");
+                ids.push(receipt["id"].as_str().unwrap().to_owned());
+            }
         }
         for subscriber in &self.subscribers {
             wait_until("the subscriber has all updates", || subscriber.read_stdout().lines().count() >= ids.len());
