@@ -236,6 +236,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn kinds_of_wire_version_8_keep_their_numbers() {
+        let expected_names = "Probe ProbeReply FrameRequest MergedFrame Unsubscribe Query Answers Pull Unavailable \
+            PauseShards Evidence EvidenceRequest Roster Search Holdings ChainQuery Chains HeaderPull \
+            Deferred CancelPull Fence StabilityQuery StabilityReports Receipt State ReplaceShards \
+            ResumeShards";
+        for (kind, expected_name) in (0..).zip(expected_names.split(' ')) {
+            let packet: Packet = postcard::from_bytes(&[&[kind][..], &[0; 1000]].concat()).unwrap();
+            assert_eq!(format!("{packet:?}").split([' ', '(']).next(), Some(expected_name), "kind {kind}");
+        }
+    }
+
+    #[test]
     fn later_kinds_and_appended_fields_are_skipped() {
         let first_unknown_kind = Packet::Unknown.encode();
         for kind in [&first_unknown_kind[..], &[0x7f], &[0xff, 0xff, 0x03]] {
