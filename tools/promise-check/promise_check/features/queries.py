@@ -13,6 +13,7 @@ from ..updates import CAP_TYPE, decode_attributes, format_time, parse_micros
 from .filters import Filter, encode_filter, generate_filter
 
 QUERY_INTERVAL_SECONDS = 0.5
+RETRY_INTERVAL_SECONDS = 0.02
 SNAPSHOT_INTERVAL_SECONDS = 2
 # How many snapshots a follower takes before it selects another filter.
 SNAPSHOTS_PER_FILTER = 10
@@ -74,8 +75,12 @@ class Queries:
     def request_state(self, connection: Connection, generator: random.Random) -> None:
         record_filter, start = generate_filter(generator, self.sender_names), time.time()
         end_cursor, entries = self.read_state(connection, record_filter)
-        if entries is None:
-            return
+        # A node's first answer after an outage is the most likely one to be outdated.
+        while entries is None:
+            if self.readers.stopped.wait(RETRY_INTERVAL_SECONDS):
+                return
+            record_filter, start = {}, time.time()
+            end_cursor, entries = self.read_state(connection, record_filter)
         end = time.time()
         # Cursors are opaque, so the line after the end cursor gives its position.
         time.sleep(POLL_INTERVAL_SECONDS)
