@@ -128,8 +128,18 @@ impl LoadedNetwork {
         for (index, publisher) in self.publishers.into_iter().enumerate() {
             let publisher = publisher.expect_success();
             let input = fs::read_to_string(self.testnet.resolve_path(&format!("input-{index}"))).unwrap();
-            assert_eq!(publisher.read_fields("state"), vec!["saved"; input.lines().count()]);
-            ids.extend(publisher.read_fields("id"));
+            let receipts = publisher.read_json_lines();
+            assert_eq!(receipts.len(), input.lines().count(), "publisher {index}");
+            for mut receipt in receipts {
+                // A node that stops answers its waiting requests with 202, and sends their updates after its restart.
+                if receipt["state"] != "saved" {
+                    println!("publisher {index} has got the state {}", receipt["state"]);
+                    let arguments = format!("outbox {} --wait --json", receipt["outbox_id"].as_str().unwrap());
+                    receipt = self.testnet.spawn_client(index, &arguments).expect_json();
+                }
+                assert_eq!(receipt["state"], "saved");
+                ids.push(receipt["id"].as_str().unwrap().to_owned());
+            }
         }
         for subscriber in &self.subscribers {
             wait_until("the subscriber has all updates", || subscriber.read_stdout().lines().count() >= ids.len());
@@ -176,6 +186,9 @@ fn nodes_upgrade_and_roll_back_one_at_a_time_without_loss() {
         let pull_count = network.read_counter(2, "pull_requests");
         (0..5).for_each(|_| network.wait_for_progress(Some(2)));
         assert_eq!(network.read_counter(2, "pull_requests"), pull_count);
+        // The backlog would grow by all these updates if the node still counted votes under its outdated roster.
+        let backlog_count = network.wait_for_state(2, "cut_off")["backlog_messages"].as_u64().unwrap();
+        assert!(backlog_count < status["backlog_messages"].as_u64().unwrap() + 25 * BATCH_SIZE as u64);
         network.stop_node(2, Signal::TERM);
         network.start_node(2, old_binary);
     }
