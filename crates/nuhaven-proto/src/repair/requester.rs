@@ -290,8 +290,8 @@ impl Requester {
         // On a long path, the sessions pace their responses over a further round trip.
         let period = delay.max(limits.round_trip_time * 9 / 4);
         self.window.expire_arrivals(now, period);
-        let lossy_peer_share = self.sources.compute_peer_share(|peer| queues.has_heavy_loss(peer));
-        self.window.record_lossy_peer_share(lossy_peer_share, interval.div_duration_f64(period));
+        let losses = self.sources.iter_asked_peers().map(|peer| queues.has_heavy_loss(peer));
+        self.window.record_losses(losses, interval.div_duration_f64(period));
         self.window.is_reduced &= self.sources.request_count > 0;
         // The repair of a lost datagram takes a round trip, and a full window one delay more.
         let load = (self.sources.requested_bytes as f64 / self.window.get_size(limits.uplink_rate) as f64).min(1.0);

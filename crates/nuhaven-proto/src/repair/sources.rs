@@ -196,10 +196,8 @@ impl Sources {
         self.overdue_since.is_some_and(|since| now - self.last_sent_at >= (now - since) / 2)
     }
 
-    /// Returns the share of the peers with a request that satisfy `predicate`, or 0 without any.
-    pub fn compute_peer_share(&self, predicate: impl Fn(MemberId) -> bool) -> f64 {
-        let asked = self.sources.iter().filter(|(_, source)| !source.requests.is_empty());
-        asked.clone().filter(|&(&peer, _)| predicate(peer)).count() as f64 / asked.count().max(1) as f64
+    pub fn iter_asked_peers(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.sources.iter().filter(|(_, source)| !source.requests.is_empty()).map(|(&peer, _)| peer)
     }
 
     pub fn is_full(&self, peer: MemberId, max_bytes: usize) -> bool {

@@ -95,8 +95,13 @@ impl PullWindow {
         while self.response_byte_counts.pop_front_if(|(ended_at, _)| now >= *ended_at + period).is_some() {}
     }
 
-    /// `weight` is the fraction of a period since the last call.
-    pub fn record_lossy_peer_share(&mut self, share: f64, weight: f64) {
+    /// Takes for each asked peer whether it has heavy loss. `weight` is the fraction of a period since the last call.
+    ///
+    /// As many peers as the margin has messages do not count. Their sessions adapt to the link by themselves.
+    pub fn record_losses(&mut self, losses: impl Iterator<Item = bool>, weight: f64) {
+        let (peer_count, lossy_count) =
+            losses.fold((0, 0), |(peers, lossy), is_lossy| (peers + 1, lossy + usize::from(is_lossy)));
+        let share = lossy_count.saturating_sub(INITIAL_WINDOW / MAX_MESSAGE_SIZE) as f64 / f64::from(peer_count.max(1));
         self.lossy_peer_share += (share - self.lossy_peer_share) * weight.min(1.0);
     }
 
@@ -116,5 +121,21 @@ impl PullWindow {
         let max_margin = (uplink_rate * MAX_INITIAL_TIME.as_secs_f64()) as usize;
         let fetched_bytes = (self.get_pulled_bytes() as f64 * (1.0 - self.lossy_peer_share)) as usize;
         fetched_bytes + self.get_margin().min(max_margin).max(MAX_MESSAGE_SIZE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_shrinks_with_the_share_of_many_lossy_peers_but_not_for_a_few() {
+        let mut window = PullWindow::default();
+        window.record_response_bytes(Duration::ZERO, 8_000_000);
+        let sizes = [(16, 16), (80, 128), (0, 128)].map(|(lossy_count, peer_count)| {
+            window.record_losses((0..peer_count).map(|index| index < lossy_count), 1.0);
+            window.get_size(25e6) - INITIAL_WINDOW
+        });
+        assert_eq!(sizes, [8_000_000, 4_000_000, 8_000_000]);
     }
 }
