@@ -15,6 +15,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 | When is history given up? | After one deadline, as an explicit gap | [gap-deadline](gap-deadline.md) |
 | Why not QUIC? | One Noise transport over UDP has fewer packets and a shorter tail | [transport](transport.md) |
 | How does a client change nodes? | With a checkpoint that is valid everywhere | [client-failover](client-failover.md) |
+| How does a crew on a satellite link join without stalling the quorum? | As an observer, which counts in no quorum | [observers](observers.md) |
 | How do 3,000 members upgrade without one agreed time? | A negotiated wire version, and a roster field for what all must share | [rolling-upgrades](rolling-upgrades.md) |
 | How does "closed until further notice" outlive pruning? | The latest update of each subject has its own files and limits | [current-state](current-state.md) |
 | How are the promises checked? | By one oracle without exemptions | [oracle](oracle.md) |
