@@ -95,7 +95,9 @@ class RuleTest(unittest.TestCase):
     def test_entry_is_optional_only_while_it_expires(self) -> None:
         for time, ids, expected in [(48, [], ["state"]), (49.5, [], []), (49.5, ["shelter"], [])]:
             self.assert_state(expected, ["open", *ids], time)
-        self.assert_state(["state"], ["open", "shelter"], 51)
+        self.assert_state(["state"], ["open", "shelter"], 50.15)
+        # The node's clock may be 0.1 s behind, because its records were read that late.
+        self.assert_state([], ["open", "shelter"], 50.05)
 
     def test_feed_is_a_recent_prefix_of_each_sender(self) -> None:
         self.assert_state([], ["closed", "reply"])

@@ -86,6 +86,8 @@ class History:
     positions: dict[str, tuple[Log, int]] = field(default_factory=dict)
     exchanges: dict[str, list[Observation]] = field(default_factory=lambda: defaultdict(list))
     observations: dict[str, list[Observation]] = field(default_factory=lambda: defaultdict(list))
+    # By node, the shortest time from `delivered_at` to the recorder's read. The node's clock is at most that far behind.
+    clock_offsets: dict[int, float] = field(default_factory=dict)
 
     def add_update(self, record: Observation) -> None:
         fields = (record[name] for name in ("origin_seq", "key", "timestamp_micros", "links"))
@@ -104,6 +106,8 @@ class History:
             content = Gap(*fields["gap"]) if "gap" in fields else self.updates[fields["id"]]
             if isinstance(content, Update):
                 content.first_time = min(content.first_time, fields["delivered_at"])
+                offset = fields["time"] - fields["delivered_at"]
+                self.clock_offsets[fields["node"]] = min(offset, self.clock_offsets.get(fields["node"], offset))
             self.positions[fields["cursor"]] = (log, len(log.lines))
             log.lines.append(LogLine(content, fields.get("delivered_at") or fields["time"], fields["time"]))
         else:

@@ -96,6 +96,9 @@ def create_state(history: History, sender: int, first_version: int) -> SenderSta
 
 def check_answer(history: History, answer: Observation) -> Iterator[Finding]:
     description = f"the {answer['source']} of node {answer['node']} at {answer['start']:.3f} with {answer['filter']}"
+    # An entry expires by its node's clock.
+    clock_error = abs(history.clock_offsets.get(answer["node"], 0))
+    answer = answer | {"start": answer["start"] - clock_error, "end": answer["end"] + clock_error}
     entries = [history.updates.get(message_id) for message_id in answer["ids"]]
     entries_by_sender: dict[int, Entries] = defaultdict(dict)
     for entry in entries:
