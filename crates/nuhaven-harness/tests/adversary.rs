@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use clap::Parser;
 use nuhaven_harness::adversary::Behavior;
-use nuhaven_harness::scenario::{Fault, Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles};
+use nuhaven_harness::scenario::{
+    Fault, Network, Operation, Placement, Publication, Scenario, ScenarioArguments, assign_roles,
+};
 use nuhaven_harness::simulator::{Action, Options, Simulation, simulate_scenario};
 use nuhaven_proto::config::choose_tag_size;
 use nuhaven_proto::topology::Topology;
@@ -263,6 +265,26 @@ fn growing_roster_tolerates_false_votes() {
     assert_eq!(report["delivered_everywhere"], 160);
 }
 
+/// The attackers are the partners of a few members, which must then repair every unit.
+#[test]
+fn members_of_large_stripes_repair_the_shards_of_dropping_partners() {
+    let arguments = ScenarioArguments {
+        node_count: 96,
+        rate: 50.0,
+        duration: 2.0,
+        byzantine: 0.2,
+        behavior: "drop-all".into(),
+        placement: Placement::Relays,
+        network: Network::Wan,
+        ..ScenarioArguments::default()
+    };
+    let options = Options { monitor: true, ..Options::default() };
+    let report = serde_json::to_value(simulate_scenario(Scenario::new(&arguments).unwrap(), options).unwrap()).unwrap();
+    assert_attack_is_tolerated(&report, &["dropped_payloads", "requested_shards", "regenerated_shards"]);
+    assert_eq!(report["delivered_everywhere"], report["published"]);
+    assert!(report["latency_ms"]["p99"].as_f64().unwrap() < 2000.0, "{}", report["latency_ms"]);
+}
+
 /// Above 64 members a stripe has members that are no root. Above 200 voters, tags are short.
 #[test]
 fn network_with_large_stripes_and_short_tags_tolerates_attacks() {
@@ -283,14 +305,7 @@ fn network_with_large_stripes_and_short_tags_tolerates_attacks() {
     let report = serde_json::to_value(simulation.finish()).unwrap();
     assert_attack_is_tolerated(
         &report,
-        &[
-            "dropped_payloads",
-            "requested_shards",
-            "regenerated_shards",
-            "false_index_frames",
-            "evidence_records",
-            "monitored_votes",
-        ],
+        &["dropped_payloads", "regenerated_shards", "false_index_frames", "evidence_records", "monitored_votes"],
     );
     assert_eq!(report["delivered_everywhere"], report["published"]);
     assert!(report["latency_ms"]["p99"].as_f64().unwrap() < 2000.0, "{}", report["latency_ms"]);

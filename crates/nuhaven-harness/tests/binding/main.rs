@@ -1,6 +1,7 @@
 //! The exact thresholds and binding rules of one engine in a roster of 3,000 members. The test plays all its voters.
 
 mod false_units;
+mod forged_offers;
 mod full_transport;
 mod hostile_voters;
 mod memory;

@@ -215,13 +215,16 @@ impl EventLoop {
 
     /// Empties the socket, so that a node without enough CPU runs larger batches and sees how far behind it is.
     fn receive_packets(&mut self) -> bool {
-        let Self { protocol, endpoint, now, clock, .. } = self;
-        let deadline = now.monotonic + MAX_RECEIVE_TIME;
-        while endpoint.receive(now.monotonic, |peer, class, bytes| protocol.handle_packet(*now, peer, class, bytes)) {
-            *now = clock.now();
-            // Otherwise the pacer's credit would expire unused, and the peers would wait for their reports.
-            endpoint.flush(now.monotonic);
-            if now.monotonic >= deadline {
+        let deadline = self.now.monotonic + MAX_RECEIVE_TIME;
+        while self
+            .endpoint
+            .receive(self.now.monotonic, |peer, class, bytes| self.protocol.handle_packet(self.now, peer, class, bytes))
+        {
+            self.now = self.clock.now();
+            // Otherwise the pacer's credit would expire unused, peers would wait for reports, and clients for deliveries.
+            self.endpoint.flush(self.now.monotonic);
+            self.poll_disk();
+            if self.now.monotonic >= deadline {
                 return true;
             }
         }

@@ -578,7 +578,7 @@ impl Relay {
     /// Passes a new, verified message on to the paused recipients that expect it from this node.
     pub fn forward_message(&mut self, now: Duration, message: &Message) {
         if self.is_relay() {
-            self.partners.push_message(now, self.assembly.layout.own_stripe, message);
+            self.partners.push_message(now, &self.limits, self.assembly.layout.own_stripe, message);
         }
     }
 

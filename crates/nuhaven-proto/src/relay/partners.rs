@@ -20,6 +20,8 @@ const RECIPIENT_QUEUE_SECONDS: f64 = 0.8;
 /// A partner may send this multiple of the budget, as the cost of the units of its shards and requests: one shard per
 /// round, and a request for each after the first.
 const INTAKE_FACTOR: f64 = 5.0;
+/// A recipient gets at most this multiple of its shards at the budget as pushes, since senders can choose which are large.
+const PUSH_FACTOR: f64 = 2.0;
 
 struct Recipient {
     member: MemberId,
@@ -28,6 +30,7 @@ struct Recipient {
     pause: Pause,
     /// The whole messages for it, during its pause.
     pushes: Vec<Bytes>,
+    push_bucket: Bucket,
 }
 
 /// The measure of the uplink's backlog for all decisions of the relay.
@@ -73,6 +76,7 @@ impl Partners {
             source_stripe: sources.iter().position(|&source| source == member),
             pause: Pause::default(),
             pushes: Vec::new(),
+            push_bucket: Bucket::default(),
         };
         let recipients = topology.list_recipients(member_id).into_iter().map(create_recipient).collect();
         let (intake_buckets, shards, responses, requests, skipped_count) = Default::default();
@@ -104,11 +108,18 @@ impl Partners {
     }
 
     /// Keeps `message` for the recipients that have assigned it to `own_stripe`.
-    pub fn push_message(&mut self, now: Duration, own_stripe: usize, message: &Message) {
-        let slot = message.header().slot();
+    pub fn push_message(&mut self, now: Duration, limits: &Limits, own_stripe: usize, message: &Message) {
+        let (slot, rate) = (message.header().slot(), self.get_stripe_rate(limits) * PUSH_FACTOR);
         for recipient in self.recipients.iter_mut().filter(|other| other.pause.is_assigned(now, own_stripe, slot)) {
-            recipient.pushes.push(message.bytes().clone());
+            if recipient.push_bucket.try_take(now, Rate::new(rate, rate / 2.0), message.bytes().len() as f64) {
+                recipient.pushes.push(message.bytes().clone());
+            }
         }
+    }
+
+    /// Returns the bytes per second of one stripe's shards at the budget.
+    fn get_stripe_rate(&self, limits: &Limits) -> f64 {
+        limits.budget_rate * MAX_STRIPE_COUNT as f64 / (self.sources.len() * usize::from(MAX_DATA_SHARD_COUNT)) as f64
     }
 
     pub fn push_shard(&mut self, key: UnitKey, shard: &[u8]) {
@@ -144,8 +155,7 @@ impl Partners {
         if shards.is_empty() && self.responses.is_empty() && !has_pushes {
             return;
         }
-        let stripe_rate = limits.budget_rate * MAX_STRIPE_COUNT as f64
-            / (self.sources.len() * usize::from(MAX_DATA_SHARD_COUNT)) as f64;
+        let stripe_rate = self.get_stripe_rate(limits);
         let max_queued_bytes = (stripe_rate * RECIPIENT_QUEUE_SECONDS).max(2.0 * MAX_PACKET_SIZE as f64) as usize;
         let mut uplink = Uplink::new(limits, queues.add_to_backlog(transmits));
         // A full uplink must not always skip the same recipients.
@@ -175,5 +185,28 @@ impl Partners {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_limits, create_messages, create_roster};
+    use crate::types::EmptyQueues;
+
+    #[test]
+    fn pushes_to_one_recipient_are_limited_to_twice_its_shards() {
+        let (topology, limits) = (Topology::new(&create_roster(32)), create_limits(32));
+        let mut partners = Partners::new(MemberId(0), 1, &topology);
+        *partners.get_pause(MemberId(1)).unwrap() = Pause::new(Duration::ZERO, 1);
+        let (message, mut transmits) = (create_messages(1, &[60_000]).remove(0), Vec::new());
+        for now in (0..1000).map(Duration::from_millis) {
+            partners.push_message(now, &limits, 0, &message);
+            partners.send_packets(now, &limits, u32::MAX, &EmptyQueues, &mut transmits);
+        }
+        assert!(transmits.iter().all(|transmit| (transmit.peer, transmit.class) == (MemberId(1), Class::Push)));
+        // One second at that rate, and a burst of half a second.
+        let factor = (transmits.len() * message.bytes().len()) as f64 / partners.get_stripe_rate(&limits);
+        assert!((2.9..3.2).contains(&factor), "the pushes are {factor} times the shards of a second");
     }
 }

@@ -1,0 +1,59 @@
+//! A node verifies only some small offers, which must let a root forge few before its ban.
+
+use nuhaven_proto::engine::Protocol;
+use nuhaven_proto::topology::Topology;
+use nuhaven_proto::types::{Class, MemberId};
+use nuhaven_proto::unit::Unit;
+
+use crate::node::*;
+
+/// Sends an offer in the name of `sender` with an invalid signature. The peer is one of its roots, and the node is the other
+/// one if `is_root` is set.
+fn send_forged_offer(node: &mut Node, sender: MemberId, payload_size: usize, is_root: bool) {
+    let (roster, own_id) = (node.engine.rosters().current().roster().clone(), node.engine.member_id());
+    let topology = Topology::new(&roster);
+    let stripe = topology.get_stripe(own_id).unwrap();
+    let nonce = (0..).find(|&nonce| topology.get_roots(nonce, stripe).contains(&own_id) == is_root).unwrap();
+    let root = topology.get_roots(nonce, stripe).into_iter().find(|&root| root != own_id).unwrap();
+    let message = node.sign_edited(None, |draft| {
+        (draft.slot.sender, draft.content.payload) = (sender, vec![0; payload_size].into());
+    });
+    let unit = Unit::new(&[message], nonce, topology.compute_data_shard_count(1.0)).encode(topology.stripe_count());
+    let (_, offers) = unit.sign_offers(roster.federation, &node.scenario.derive_key(SENDER.index()));
+    node.engine.handle_packet(node.now, root, Class::Inject, offers[stripe].encode());
+}
+
+#[test]
+fn forged_offer_is_always_verified_by_a_root_and_if_it_is_large() {
+    for (payload_size, is_root) in [(1, true), (40_000, false)] {
+        let (mut node, _) = Node::start();
+        send_forged_offer(&mut node, MemberId(2), payload_size, is_root);
+        node.run_steps(2);
+        assert_eq!((node.engine.get_counters().invalid_signatures, node.shard_packet_count), (1, 0));
+    }
+}
+
+#[test]
+fn one_verified_forgery_drops_the_others_of_its_batch() {
+    let (mut node, _) = Node::start();
+    (2..102).for_each(|sender| send_forged_offer(&mut node, MemberId(sender), 4000, false));
+    node.run_steps(2);
+    let verified_count = node.engine.get_counters().invalid_signatures;
+    assert!((1..50).contains(&verified_count), "{verified_count} of 100 offers were verified");
+    assert_eq!(node.shard_packet_count, 0);
+}
+
+#[test]
+fn root_that_forges_one_offer_per_batch_is_soon_banned() {
+    // An offer of 4 KB is verified with a probability of an eighth.
+    let (mut node, _) = Node::start();
+    let mut relayed_count = 0;
+    for sender in 2..82 {
+        send_forged_offer(&mut node, MemberId(sender), 4000, false);
+        node.run_steps(1);
+        relayed_count += usize::from(std::mem::take(&mut node.shard_packet_count) > 0);
+    }
+    // The first ban ends when the root shows that it has the same roster.
+    assert_eq!(node.engine.get_counters().invalid_signatures, 2);
+    assert!(relayed_count < 40, "{relayed_count} of 80 forgeries were relayed");
+}
