@@ -217,6 +217,24 @@ fn observers_do_not_replace_missing_voters() {
     simulation.assert_all_delivered();
 }
 
+/// The voters that lack the update acknowledge the `Accept` only after they have pulled it from the observer's outbox.
+#[test]
+fn restarted_observer_serves_the_update_that_one_voter_has_echoed() {
+    let mut simulation = create_script(1).with_load(1000..1050, CREW..CREW + 1).start();
+    simulation.set_packet_filter(Some(Box::new(|packet| {
+        packet.class <= Class::Control || (packet.sender.index(), packet.receiver.index()) == (CREW, 1)
+    })));
+    simulation.apply_action(&Action::SuspendTimeLimits(vec![CREW]));
+    simulation.apply_operation_at(3000, Kill, [CREW]);
+    assert_eq!([0, 1].map(|node| simulation.get_engine(node).get_status().tracked_messages), [0, 1]);
+    simulation.apply_action(&Action::SetRoles(Vec::new()));
+    simulation.apply_action(&Action::SpreadRoster);
+    simulation.set_packet_filter(None);
+    simulation.apply_operation_at(4000, Restart, [CREW]);
+    simulation.apply_action(&Action::SuspendTimeLimits(Vec::new()));
+    simulation.assert_all_delivered();
+}
+
 #[test]
 fn observer_repeats_its_fence_request_to_a_voter_that_may_have_lost_its_promise() {
     let mut simulation = create_script(1).with_load(0..50, CREW..CREW + 1).start();

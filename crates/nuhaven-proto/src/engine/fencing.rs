@@ -175,17 +175,18 @@ impl Engine {
             return;
         };
         self.counters.fence_requests += members.len() as u64;
+        // The voters, this node included if it is one, acknowledge an `Accept` once they have these originals from its log.
+        if let Some(tip) = signed.request.tip.filter(|_| !members.is_empty()) {
+            let is_missing = |original: MessageRef| original <= tip && !self.broadcast.is_stored(original);
+            let originals = self.publisher.read_pending_originals(self.durability.log(), is_missing);
+            originals.iter().for_each(|original| self.store_own_message(original));
+        }
         for member in members {
-            if member != self.member_id {
+            if member == self.member_id {
+                self.handle_fence_request(member, signed);
+            } else {
                 self.send_packet(member, &Packet::Fence(Box::new(FencePacket::Request(signed))));
-                continue;
             }
-            if let Some(tip) = signed.request.tip {
-                let is_missing = |original: MessageRef| original <= tip && !self.broadcast.is_stored(original);
-                let originals = self.publisher.read_pending_originals(self.durability.log(), is_missing);
-                originals.iter().for_each(|original| self.store_own_message(original));
-            }
-            self.handle_fence_request(member, signed);
         }
     }
 
