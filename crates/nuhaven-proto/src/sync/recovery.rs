@@ -209,7 +209,7 @@ mod tests {
 
     #[test]
     fn slot_that_many_members_name_is_requested_from_two_and_then_twice_from_all() {
-        let (mut round, response_time) = (HintRound::default(), Duration::from_millis(100));
+        let (mut round, response_time) = (HintAttempts::default(), Duration::from_millis(100));
         let hints = BTreeMap::from_iter((0..5).map(|member| (MemberId(member), vec![create_slot(9, 1, 0)])));
         let results = [0, 1, 2, 3].map(|step| round.poll_hints(response_time * step, response_time, hints.clone()));
         assert_eq!(results.map(|hints| hints.map(|hints| hints.len())), [Some(2), Some(5), Some(5), None]);
