@@ -386,12 +386,19 @@ impl Chain {
         })
     }
 
-    /// Counts every vote again after a change of the sample, without those of the voters in `removed_bitmap`.
-    pub fn recount_votes(&mut self, samples: &Samples, removed_bitmap: &[u64]) {
+    /// Counts every vote again after a change of the sample, without those of the voters in `removed_bitmap`. A member
+    /// that enters the sample sends its earlier votes, except for this node itself, which is `member_id`.
+    pub fn recount_votes(&mut self, samples: &Samples, removed_bitmap: &[u64], member_id: MemberId) {
         self.voter_ends = VoterEnds::default();
         for version in &mut self.versions {
             for (word, planes, bits) in std::mem::take(&mut version.tally).list_words() {
                 version.tally.add(WordMasks::new(samples, word), planes, bits & !removed_bitmap[word]);
+            }
+        }
+        for position in 0..self.versions.len() {
+            let votes = self.versions[position].votes;
+            if !votes.is_empty() {
+                self.count_own_votes(position, samples, member_id, votes);
             }
         }
     }

@@ -315,7 +315,9 @@ impl Broadcast {
             }
             chain.update_key_state(&self.roster, &self.evidence);
         }
-        self.chains.values_mut().flatten().for_each(|chain| chain.recount_votes(&self.samples, &removed_bitmap));
+        for chain in self.chains.values_mut().flatten() {
+            chain.recount_votes(&self.samples, &removed_bitmap, self.member_id);
+        }
         self.mark_all_changed();
         removed_voters
     }

@@ -1,7 +1,10 @@
 //! Slots of a roster version that is no longer the current one.
 
 use super::*;
+use crate::broadcast::Broadcast;
 use crate::roster::{Budget, Member, Role, RosterDraft, RosterHistory, SignedRoster};
+use crate::sample::Samples;
+use crate::test_support::create_signed_roster;
 use crate::wire::TagSize;
 
 fn list_members(member_count: u16) -> Vec<Member> {
@@ -100,6 +103,24 @@ fn new_members_decide_an_old_slot_by_feedback() {
     count_votes(&mut node, &voters[..3], &header, Votes::READY);
     assert_eq!(get_own_votes(&node, &header), Votes::READY);
     assert_eq!(count_votes(&mut node, &voters, &header, Votes::READY | Votes::COMMIT), [header.reference()]);
+}
+
+#[test]
+fn node_that_enters_its_own_sample_counts_its_earlier_votes() {
+    let (mut node, chain) = (TestNode::new(9), create_chain(create_slot(1, 1, 0), None, 1, 0));
+    let rosters = RosterHistory::new(create_signed_roster(9), &[]).unwrap();
+    let mut all_samples = (0..100).map(|index| Samples::new(&create_key(index), rosters.current().roster()));
+    let samples = all_samples.find(|samples| samples.get_voter(MemberId(0)).is_none()).unwrap();
+    node.broadcast = Broadcast::new(MemberId(0), &rosters, samples, Default::default(), Default::default());
+    node.store_headers(&chain);
+    let (header, revoked) = (chain[0].clone(), select_voters(&node, 6..9));
+    let feedback_threshold = node.broadcast.samples().current().thresholds.feedback_threshold;
+    count_votes(&mut node, &revoked[..feedback_threshold.into()], &header, Votes::READY);
+    assert_eq!(get_own_votes(&node, &header), Votes::ECHO | Votes::READY);
+    shrink_roster(&mut node, 6);
+    let (voters, ready_threshold) = (node.list_voters(), node.broadcast.samples().current().thresholds.ready_threshold);
+    count_votes(&mut node, &voters[..usize::from(ready_threshold) - 1], &header, Votes::READY);
+    assert!(get_own_votes(&node, &header).contains(Votes::COMMIT));
 }
 
 #[test]
