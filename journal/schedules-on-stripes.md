@@ -19,6 +19,8 @@ A change of the engine gives a seed another run, and all five seeds pass at 0.8.
 | 2000809, 2008268 | A gap 0.6 and 1.7 s late | A member that delays all packets claimed the range after 4.2 and 4.7 s, and then had another 5 s to serve it. | The two waits share one deadline. A late claimant keeps 2.5 s, the time in which a reachable member responds. |
 | 2003503 | A subscriber lacked a dependency | It got a gap over the carrier of that update, and failed over before the node's gap over the original. Its checkpoint covered the original through the carrier's `seq`, so the next node sent no second gap. | The oracle was wrong: that gap was explicit. It now accepts a gap over the exact slot of a carrier of the dependency, and only at a subscriber. |
 | 2012470 | An update never reached four of five honest nodes | A node was outside its own sample of 8 when it became ready. Three of nine members were then revoked, the sender among them, and the node entered its sample. Every other member that enters sends its earlier votes, but nothing counted the node's own. It stayed one ready vote short, and all needed its commit. | A roster change counts the node's own votes again. That seed passes with only this change. |
+| 2013258 | A node failed for lack of space | A fault of the simulator: it freed the disk of the running clone only. | It frees both. |
+| 2013962 | A gap although a member retained the range | The holder restarted 18 ms before the gap, after 21 s offline. The searching node had waited for 3 s, but lacked CPU for the last second, and the oracle took the end of that for the start of its wait. | The oracle was wrong. It now begins the wait anew only with a new process. After a pause or a throttle, the node's running time within the last 5 s counts. |
 
 The shared deadline has a price. An honest holder whose round trip stays above 3 s, and of which no response is arriving, used to be awaited up to a round trip of 5 s. Its sessions time out at that delay anyway.
 Sending a pull along with each repeated search would keep that case. It was not built, because behind a slow downlink every member answers late, and each would then send a message.

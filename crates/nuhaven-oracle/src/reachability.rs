@@ -113,7 +113,8 @@ impl State {
                 }
             }
             Event::ApplyRoster(node) => self.versions[*node] = self.latest_version,
-            Event::LoseDisk(_) | Event::DamageDisk(_) | Event::StealKey(_) | Event::Upgrade => {}
+            Event::KeepProcess(_) | Event::LoseDisk(_) | Event::DamageDisk(_) | Event::StealKey(_) | Event::Upgrade => {
+            }
         }
     }
 

@@ -43,6 +43,8 @@ pub enum Event {
     /// The nodes are killed, paused, or too slow for a time limit to apply.
     Suspend(Vec<usize>),
     Resume(Vec<usize>),
+    /// The node's `Resume` at this time continues a process that was paused or slow, instead of starting one.
+    KeepProcess(usize),
     /// Moves the nodes to a new side. Only nodes on the same side can communicate.
     Partition(Vec<usize>),
     /// Moves all nodes to one side.
@@ -134,7 +136,11 @@ impl Event {
         match self {
             Self::Suspend(nodes) | Self::Resume(nodes) | Self::Partition(nodes) => nodes.clone(),
             Self::CutLinks(links) => links.iter().flat_map(|&(first, second)| [first, second]).collect(),
-            Self::LoseDisk(node) | Self::DamageDisk(node) | Self::StealKey(node) | Self::ApplyRoster(node) => {
+            Self::KeepProcess(node)
+            | Self::LoseDisk(node)
+            | Self::DamageDisk(node)
+            | Self::StealKey(node)
+            | Self::ApplyRoster(node) => {
                 vec![*node]
             }
             Self::Heal | Self::SignRoster(_) | Self::Upgrade => Vec::new(),

@@ -439,6 +439,24 @@ fn gap_covers_only_what_no_reachable_member_retains() {
 }
 
 #[test]
+fn wait_for_a_gap_includes_the_time_before_a_pause_but_not_before_a_restart() {
+    let create_fixture = |holder_return_ms, is_pause: bool| {
+        let mut fixture = Fixture::new();
+        fixture.add_gap();
+        fixture.retain_from(0, FIRST);
+        fixture.add_events(21_000, [Event::Suspend(vec![0])]);
+        fixture.add_events(holder_return_ms, [Event::Resume(vec![0])]);
+        fixture.add_events(28_000, [Event::Suspend(vec![READER])]);
+        fixture.add_events(28_900, [Event::Resume(vec![READER])]);
+        fixture.add_events(28_900, is_pause.then_some(Event::KeepProcess(READER)));
+        fixture
+    };
+    create_fixture(28_000, true).assert_mutation(&[], |_| {});
+    create_fixture(28_000, false).assert_mutation(&[Gaps], |_| {});
+    create_fixture(24_000, true).assert_mutation(&[Gaps], |_| {});
+}
+
+#[test]
 fn stream_from_a_checkpoint_is_the_log_without_the_received_records() {
     use StreamOutcome::*;
     let mut fixture = Fixture::new();

@@ -10,6 +10,7 @@ use rand::RngExt;
 use super::Simulation;
 use super::environment::{create_member, set_role};
 use super::throttle::Throttle;
+use super::time::Nanos;
 use crate::checker::Promise;
 use crate::history::convert_roster;
 use crate::scenario::{Fault, Operation, derive_seed};
@@ -30,7 +31,7 @@ pub enum Action {
         node: usize,
         free_bytes: u64,
     },
-    /// Removes the capacity limit and restarts the process.
+    /// Removes the capacity limit, also from a suspended clone, and restarts the process.
     FreeDisk {
         node: usize,
     },
@@ -96,6 +97,8 @@ pub struct Availability {
     is_awaiting_roster: Vec<bool>,
     /// Whether the oracle's schedule has the node running.
     is_running: Vec<bool>,
+    /// When the oracle's schedule last suspended the node.
+    suspended_at: Vec<Nanos>,
     suspended_nodes: Vec<usize>,
 }
 
@@ -105,6 +108,7 @@ impl Availability {
             is_available: vec![true; node_count],
             is_awaiting_roster: vec![false; node_count],
             is_running: vec![true; node_count],
+            suspended_at: vec![0; node_count],
             suspended_nodes: Vec::new(),
         }
     }
@@ -152,6 +156,7 @@ impl Simulation {
                 self.apply_action(&Action::Trace(Operation::Kill, vec![node]));
                 self.nodes[node].is_disk_full = false;
                 self.nodes[node].file_system.set_capacity(None);
+                self.nodes[node].suspended_instance.iter_mut().for_each(|instance| instance.free_disk());
                 self.start_node(node);
             }
             Action::FlipBit { node: index } => {
@@ -220,12 +225,19 @@ impl Simulation {
             }
         }
         if !suspended.is_empty() {
+            suspended.iter().for_each(|&node| self.availability.suspended_at[node] = self.time);
             self.record_fault(Operation::Pause, suspended.clone());
             self.record_event(Event::Suspend(suspended));
         }
         if !resumed.is_empty() {
             self.record_fault(Operation::Resume, resumed.clone());
-            self.record_event(Event::Resume(resumed));
+            self.record_event(Event::Resume(resumed.clone()));
+        }
+        for node in resumed {
+            let suspended_at = self.availability.suspended_at[node];
+            if self.nodes[node].process.as_ref().is_some_and(|process| process.started_at < suspended_at) {
+                self.record_event(Event::KeepProcess(node));
+            }
         }
     }
 

@@ -21,6 +21,14 @@ pub struct SuspendedInstance {
     log_position: LogPosition,
 }
 
+impl SuspendedInstance {
+    /// Both instances are on one host, so a full disk ends for both. A process whose write has failed must restart.
+    pub(super) fn free_disk(&mut self) {
+        self.process.take_if(|process| process.disk.has_failed);
+        self.file_system.set_capacity(None);
+    }
+}
+
 impl Simulation {
     pub(super) fn start_clone(&mut self, index: usize) {
         let node = &mut self.nodes[index];

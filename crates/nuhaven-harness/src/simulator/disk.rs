@@ -51,7 +51,7 @@ pub struct Disk {
     /// The results that the engine has not been told of.
     pub finished_lookups: Vec<FinishedLookup>,
     maintenance_at: Nanos,
-    has_failed: bool,
+    pub has_failed: bool,
 }
 
 impl Disk {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::Context;
-use crate::{GAP_DEADLINE, Gap, Log, NodeHistory, Promise, Violations};
+use crate::reachability::State;
+use crate::{Event, GAP_DEADLINE, Gap, Log, NodeHistory, Promise, Violations};
 
 pub(super) fn check_gaps(context: &Context, node: usize, log: &Log, violations: &mut Violations) {
     // A restored backup has the gaps of an earlier log.
@@ -28,7 +29,13 @@ pub(super) fn check_gaps(context: &Context, node: usize, log: &Log, violations: 
 fn find_holder(context: &Context, node: usize, gap: &Gap) -> Option<usize> {
     let states = context.reachability.list_states(gap.at.saturating_sub(GAP_DEADLINE), gap.at);
     // A node waits only while it runs. A gap at the very start of a process was recorded by the previous one.
-    let states = &states[states.iter().rposition(|state| !state.is_running[node]).map_or(0, |index| index + 1)..];
+    let is_process_start = |pair: &[State]| {
+        (!pair[0].is_running[node] && pair[1].is_running[node])
+            && !context.schedule.events.contains(&(pair[1].since, Event::KeepProcess(node)))
+    };
+    states.last().filter(|state| state.is_running[node])?;
+    let states = &states[states.windows(2).rposition(is_process_start).map_or(0, |index| index + 1)..];
+    let states = Vec::from_iter(states.iter().filter(|state| state.is_running[node]));
     let start = states.first()?.since.max(gap.at.saturating_sub(GAP_DEADLINE));
     let is_last = |message: &crate::Message| message.sender == gap.sender && message.origin_seq == gap.last_seq;
     let last = context.messages.iter().position(is_last).filter(|_| start < gap.at)?;
