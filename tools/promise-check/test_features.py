@@ -98,6 +98,9 @@ class RuleTest(unittest.TestCase):
         self.assert_state(["state"], ["open", "shelter"], 50.15)
         # The node's clock may be 0.1 s behind, because its records were read that late.
         self.assert_state([], ["open", "shelter"], 50.05)
+        self.history.clock_offsets[0] = 60
+        self.assert_state(["state"], ["open", "shelter"], 52)
+        self.assert_state(["state_staleness"], ["closed", "shelter"], 14)
 
     def test_feed_is_a_recent_prefix_of_each_sender(self) -> None:
         self.assert_state([], ["closed", "reply"])

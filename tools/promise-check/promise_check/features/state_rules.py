@@ -16,6 +16,7 @@ Entries = dict[str, Update]
 
 # The roster version is in the top 14 bits of a seq.
 VERSION_SHIFT = 50
+MAX_CLOCK_ERROR_SECONDS = 1
 get_seq: Callable[[Update], int] = attrgetter("origin_seq")
 
 
@@ -44,7 +45,9 @@ def is_correct(answer: Observation, entry: Update | None, latest: Update | None)
     if latest is None or "cancel" in latest.attributes or not is_selected(answer["filter"], latest):
         return entry is None
     expiry_time = latest.attributes.get("expires", math.inf) / 1e6
-    return bool(expiry_time <= answer["end"] if entry is None else entry is latest and expiry_time >= answer["start"])
+    if entry is None:
+        return bool(expiry_time <= answer["end"] + answer["clock_error"])
+    return entry is latest and bool(expiry_time >= answer["start"] - answer["clock_error"])
 
 
 class SenderState:
@@ -97,8 +100,7 @@ def create_state(history: History, sender: int, first_version: int) -> SenderSta
 def check_answer(history: History, answer: Observation) -> Iterator[Finding]:
     description = f"the {answer['source']} of node {answer['node']} at {answer['start']:.3f} with {answer['filter']}"
     # An entry expires by its node's clock.
-    clock_error = abs(history.clock_offsets.get(answer["node"], 0))
-    answer = answer | {"start": answer["start"] - clock_error, "end": answer["end"] + clock_error}
+    answer["clock_error"] = min(abs(history.clock_offsets.get(answer["node"], 0)), MAX_CLOCK_ERROR_SECONDS)
     entries = [history.updates.get(message_id) for message_id in answer["ids"]]
     entries_by_sender: dict[int, Entries] = defaultdict(dict)
     for entry in entries:
