@@ -1,6 +1,6 @@
 //! The state that a node reports names its real condition.
 
-use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume};
 use nuhaven_proto::roster::SignedRoster;
 use reqwest::Method;
 use serde_json::Value;
@@ -89,6 +89,37 @@ fn queueing_delay_that_precedes_the_start_is_reported_as_lag() {
             assert!(at_ms < 60_000 || !run.is_ready(0) || lag.as_secs() >= 5, "lag {lag:?} at {at_ms} ms");
         },
     );
+}
+
+#[test]
+fn lag_covers_a_pause_or_a_partition_until_its_backlog_is_delivered() {
+    for (is_paused, publication_count) in [(true, 1), (true, 300), (false, 1), (false, 300)] {
+        let mut script = Script::new(7);
+        for index in 0..publication_count {
+            script.add_publication(3000 + 10 * index as u64, 1 + index % 6, &[]);
+        }
+        let mut run = script.start_run();
+        run.run_until(2000);
+        if is_paused {
+            run.apply_operations(&[Pause], &[0]);
+        } else {
+            run.set_reachability(|sender, receiver| sender != 0 && receiver != 0);
+        }
+        run.run_until(20_000);
+        assert_eq!(run.iter_deliveries(0).count(), 0, "precondition: node 0 has missed every update");
+        if is_paused {
+            run.apply_operations(&[Resume], &[0]);
+        } else {
+            run.pass_all_packets();
+        }
+        // The engine learns the time with its first input.
+        run.run_for(2);
+        run.wait_until(TOTALITY_MS, 2, |run| {
+            run.is_ready(0) && run.simulation.get_engine(0).get_status().lag.as_secs() < 5
+        });
+        run.run_for(2);
+        assert_eq!(run.iter_deliveries(0).count(), publication_count, "is_paused {is_paused}");
+    }
 }
 
 /// Delays every packet to node 0, and calls `check_state` with the time after each step of 20 ms.

@@ -72,7 +72,8 @@ use crate::sample::Samples;
 use crate::stability::Stability;
 use crate::storage::{Record, Recovered, Storage};
 use crate::sync::{
-    EvidenceExchange, Following, KeyAcceptance, Liveness, Recovery, Revocations, RosterConfirmation, TransitDelays,
+    EvidenceExchange, Following, KeyAcceptance, Liveness, Outage, Recovery, Revocations, RosterConfirmation,
+    TransitDelays,
 };
 use crate::timeouts::IDLE_TIMEOUT;
 use crate::types::{Class, MemberId, Now, SendQueues, Transmit};
@@ -182,6 +183,7 @@ pub struct Engine {
     liveness: Liveness,
     following: Following,
     transit_delays: TransitDelays,
+    outage: Outage,
     recovery: Option<Recovery>,
     current_state: Option<CurrentState>,
     deferred_queries: DeferredQueries,
@@ -252,6 +254,7 @@ impl Engine {
             liveness: Liveness::new(now.monotonic, limits.vote_interval),
             following: Following::new(now.monotonic),
             transit_delays: TransitDelays::default(),
+            outage: Outage::default(),
             recovery: Some(Recovery::default()),
             current_state: None,
             evidence_exchange: EvidenceExchange::default(),
@@ -331,9 +334,11 @@ impl Engine {
 
     fn set_time(&mut self, now: Now) {
         let is_resumed = now.monotonic > self.now.monotonic + PAUSE_THRESHOLD.max(2 * self.limits.vote_interval);
-        self.now = Now { monotonic: now.monotonic.max(self.now.monotonic), ..now };
+        let previous_time = self.now.monotonic;
+        self.now = Now { monotonic: now.monotonic.max(previous_time), ..now };
         self.broadcast.set_time(self.now.monotonic);
         if is_resumed {
+            self.outage.record_interruption(previous_time);
             self.liveness.handle_resume(now.monotonic);
             self.confirmation.restart_count(now.monotonic);
             self.handle_outage_end();
@@ -466,6 +471,7 @@ impl Engine {
         self.request_holes();
         self.send_chain_query();
         self.maintain_connectivity();
+        self.maintain_outage();
         self.maintain_recovery();
         self.maintain_relay();
         self.maintain_outbox(queues);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{Counters, Engine, Mode, NodeState, Now, PeerStatus, Problem, Status};
 use crate::flow::TrafficRates;
 use crate::roster::{Role, RosterHistory};
+use crate::sync::OutageProgress;
 use crate::types::{MemberId, MessageId, Slot};
 
 /// A sender counts as throttled if a message has waited this long for its window.
@@ -87,26 +88,54 @@ impl Engine {
         }
     }
 
-    /// Returns for how long, and by how many messages, this node is behind.
-    fn compute_lag(&self) -> (Duration, u64) {
-        let (now, backlog) = (self.now.monotonic, self.broadcast.backlog());
-        if self.state() != NodeState::Ready {
-            return (now - self.timers.ready_at, backlog.delivered);
+    /// Ends the lag of a pause or a disconnection once its backlog is delivered.
+    pub(super) fn maintain_outage(&mut self) {
+        if self.state() == NodeState::CutOff {
+            self.outage.record_interruption(self.timers.ready_at);
+        } else if self.outage.is_open() {
+            let (voters, thresholds) =
+                (self.broadcast.samples().voters(), self.broadcast.samples().current().thresholds);
+            let behind_count = self.subscriptions.count_behind(voters);
+            let backlogs = self.list_backlogs();
+            // A delivery leaves the backlog before it is durable.
+            let has_backlog = backlogs.iter().any(|&(_, count)| count > 0);
+            let progress = OutageProgress {
+                has_quorum: self.confirmation.is_confirmed()
+                    && behind_count + usize::from(thresholds.commit_threshold) <= voters.len(),
+                has_stragglers: behind_count > 0,
+                backlog_age: backlogs.iter().map(|&(age, _)| age).max().filter(|_| has_backlog).unwrap_or_default(),
+            };
+            self.outage.update_progress(self.now.monotonic, progress);
         }
+    }
+
+    /// Lists for how long, and by how many messages, this node is behind by each measure.
+    fn list_backlogs(&self) -> [(Duration, u64); 3] {
+        let (now, backlog) = (self.now.monotonic, self.broadcast.backlog());
         let held_outputs = self.durability.iter_held_outputs();
         let unsynced_counts = held_outputs.map(|outputs| outputs.deliveries.len() as u64 + outputs.skipped_count);
         // A delivery alone causes no frame, so only commit votes show the last messages before an idle period.
-        let lags = [
+        [
             (self.following.get_lag(now), backlog.delivered.max(backlog.committed)),
             (self.broadcast.compute_missing_time(), backlog.committed.max(backlog.delivered)),
             // Clients can read a delivery or a gap only after its sync.
             (self.durability.get_sync_delay(now), unsynced_counts.sum()),
-        ];
-        let (lag, count) = lags
+        ]
+    }
+
+    /// Returns for how long, and by how many messages, this node is behind.
+    fn compute_lag(&self) -> (Duration, u64) {
+        let now = self.now.monotonic;
+        if self.state() != NodeState::Ready {
+            return (now - self.timers.ready_at, self.broadcast.backlog().delivered);
+        }
+        let (lag, count) = self
+            .list_backlogs()
             .into_iter()
             .filter(|&(lag, count)| lag > self.limits.stall_timeout && count > 0)
             .max()
             .unwrap_or_default();
+        let lag = lag.max(self.outage.get_lag(now));
         // No backlog shows the messages whose votes still wait in a link's queue.
         let honest_count = self.get_min_honest_count();
         let transit_delay = self.transit_delays.compute_reported_delay(now, honest_count.into());

@@ -8,6 +8,7 @@
 //! | `revocations` | Which revoked members may still fetch the roster that revokes them? |
 //! | `evidence` | Which evidence of equivocation may this node lack? |
 //! | `liveness` | Which voters answer? |
+//! | `outage` | Has this node delivered what it missed in a pause or a disconnection? |
 //! | `following`, `transit` | Is this node behind the frontier that others report? |
 
 mod confirmation;
@@ -15,6 +16,7 @@ mod evidence;
 mod following;
 mod key_acceptance;
 mod liveness;
+mod outage;
 mod recovery;
 mod revocations;
 mod transit;
@@ -24,6 +26,7 @@ pub use evidence::EvidenceExchange;
 pub use following::{Following, Progress};
 pub use key_acceptance::KeyAcceptance;
 pub use liveness::{Demand, Liveness};
+pub use outage::{Outage, OutageProgress};
 pub use recovery::{HintRound, Recovery};
 pub use revocations::Revocations;
 pub use transit::TransitDelays;

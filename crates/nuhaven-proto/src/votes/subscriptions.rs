@@ -163,6 +163,14 @@ impl Subscriptions {
         by_sample.max(select(samples.committee().report_threshold, |voter| voter.is_in_committee))
     }
 
+    /// Counts the streams that are known to lack frames.
+    pub fn count_behind(&self, voters: &[Voter]) -> usize {
+        let is_behind = |voter: &Voter| {
+            self.subscriptions.get(usize::from(voter.number)).is_some_and(|subscription| subscription.is_behind)
+        };
+        voters.iter().filter(|voter| self.is_expected(**voter) && is_behind(voter)).count()
+    }
+
     /// Requests the voter's whole state again.
     pub fn restart_stream(&mut self, voter: Voter) {
         let subscription = self.get_subscription(voter);
