@@ -86,6 +86,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 | Entry | Subject |
 |---|---|
 | [one-id-integration](one-id-integration.md) | A carrier that left before its original was durable, and a reserve that displaced history |
+| [power-loss](power-loss.md) | Real power losses and a partition on fifty hosts |
 | [attacks-on-carriers-and-fences](attacks-on-carriers-and-fences.md) | Attacks on the one-id rules |
 | [simulation](simulation.md) | Deterministic simulation |
 | [simulator-cpu-cost](simulator-cpu-cost.md) | The real transport and CPU time in the simulator |

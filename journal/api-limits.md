@@ -30,7 +30,7 @@ freed pages only under later load.
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/api.md#limits) has the summary.
+The [manual](../docs/api.md#limits) has the summary.
 
 A client cannot keep others out by holding a resource. One body counts as at most 32 MiB of the buffers, and at most 256 connections may have read nothing for 5 s.
 

@@ -55,7 +55,7 @@ that would change the attacks that every existing seed selects.
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/adversary.md) has the summary.
+The [manual](../docs/adversary.md) has the summary.
 
 It signs crafted messages in terms of its own choice, without a fence, because an echo needs none.
 

@@ -53,7 +53,7 @@ An alert whose area has only geocodes gets no `bbox`, even if another of its are
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/formats.md) has the summary.
+The [manual](../docs/formats.md) has the summary.
 
 The node checks the elements, their counts and fixed values, times, references and shapes. It accepts any order of elements, any namespace prefix, times with `Z`,
 empty polygons, and extensions in other namespaces. It does not verify an XML signature, or that the member may speak for the alert's `<sender>`.

@@ -40,7 +40,7 @@ A stream now reads the stored aliases once, at its start, and only if the client
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/api.md#checkpoints) has the summary.
+The [manual](../docs/api.md#checkpoints) has the summary.
 
 A client that ignores `origin_seq` works too. A heartbeat with that number follows each such record, and a node derives it from a stored `seq`. If the node has pruned or skipped
 that `seq`, or lacks it after a wait of 20 s, it ignores the entry. That client can then get those updates again, or a 410 for them.

@@ -48,7 +48,7 @@ An honest node was reported for an omission after an outage of 10 s, because its
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/cli.md#confirmations) has the summary.
+The [manual](../docs/cli.md#confirmations) has the summary.
 
 | A node | What `subscribe` does |
 |---|---|

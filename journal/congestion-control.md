@@ -80,7 +80,7 @@ On 20 real processes, the satellite bursts have a p99 of 4.5 to 4.9 s (four runs
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/transport.md#queues-and-loss) has the summary.
+The [manual](../docs/transport.md#queues-and-loss) has the summary.
 
 Each session has a window of unreported bytes, between 3 KB and 4 MiB. It starts at 512 KiB, or at a quarter of that on a satellite path.
 Beyond a burst of up to 144 KiB, a session sends at most 1.5 windows per round trip.

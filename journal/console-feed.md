@@ -39,7 +39,7 @@ Text search runs in the browser, because the node has no text index and does not
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/console.md) has the summary.
+The [manual](../docs/console.md) has the summary.
 
 A node that catches up gets its messages in another order than they were written in. If most of the 100 latest messages were delayed
 or are further down, the page lists them first, by time of writing. A row marks where the order of arrival resumes.

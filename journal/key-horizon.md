@@ -62,7 +62,7 @@ That is one run on 32 shared cores at a load average of 57; `docs/storage.md` ha
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/storage.md#idempotency-keys) has the summary.
+The [manual](../docs/storage.md#idempotency-keys) has the summary.
 
 The node computes the horizon as the present time less the running time that its keys cover, and less the outages since its oldest key file. It is never more than the age limit ago.
 This assumes that the clocks of node and client agree, and did so before an outage: a clock that is set forward while the node is down looks like a longer outage.

@@ -54,7 +54,7 @@ A signed update that waits behind a full send window of a connected node keeps t
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/api.md#aliases) has the summary.
+The [manual](../docs/api.md#aliases) has the summary.
 
 A stream sends the copy that its node delivered first as a record, whatever its filter. It omits the second, or with `aliases=true` sends an alias line
 in its place. `/v1/messages/{id}` serves both.

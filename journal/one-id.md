@@ -83,7 +83,7 @@ sender's pending updates. The sender now also needs reports, from enough members
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/protocol.md#the-sender) has the summary.
+The [manual](../docs/protocol.md#the-sender) has the summary.
 
 Terms start at 2^31, above the incarnations of message format 1.
 

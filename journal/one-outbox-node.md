@@ -67,7 +67,7 @@ The test that fails or crashes each file operation in an update's life takes 74 
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/api.md#outbox) has the summary.
+The [manual](../docs/api.md#outbox) has the summary.
 
 An `outbox_id` depends on the idempotency key, the payload, the content type, the attributes and the links as the request gave them.
 

@@ -93,7 +93,7 @@ One run of eb39fb9 passed them: 10 nodes, 150 messages/s for 100 s, with pruning
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/oracle.md) has the summary.
+The [manual](../docs/oracle.md) has the summary.
 
 | Promise | Rule |
 |---|---|
@@ -105,7 +105,7 @@ As of release 0.8.0. The [manual](../docs/oracle.md) has the summary.
 | `idempotency` | One data directory answers one key with one id, and never takes `saved` back, except as an unknown outcome if nodes prune. No two ids are `saved` for one key, and a saved id has the request's content |
 | `durability` | A saved update stays in its sender's log, or returns to it. A cursor stays valid unless its node loses its disk or prunes. A delivered message gets 404 only once that node has pruned it |
 | `checkpoints` | A stream from a checkpoint is the node's log, in order, without what the subscriber has. It gets 410 or a gap only for what the node does not retain |
-| `gaps` | No honest member retained the end of the range while it was connected throughout the last 5 s of the wait. A wait begins anew with each process, and omits the time in which the node was paused or slow. Without pruning there is no gap |
+| `gaps` | No honest member retained the end of the range while it was connected throughout the last 5 s of the wait, which only a new process begins anew. A wait begins anew with each process, and omits the time in which the node was paused or slow. Without pruning there is no gap |
 | `totality` | Every reachable node has what one honest node has delivered, as a record or inside a gap |
 | `totality_time` | It has it within 5 s. After an outage the limit is the backlog's transfer time at 70% of the spare link speed, if that is longer, plus 5 s if nodes prune. In the promise check, a node is `ready` within the same limit |
 | `latency` | Only in the promise check: an accepted update is delivered within 7 s of its request or of its sender's return. It reaches each node within 2 s at p99, unless that node or the sender has an outage or is within its catch-up time |

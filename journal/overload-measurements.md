@@ -48,7 +48,7 @@ An intact sender's order is that of each update's first signing, because a node 
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/harness.md) has the summary.
+The [manual](../docs/harness.md) has the summary.
 
 ### Workload and roster
 

@@ -57,7 +57,7 @@ That row also breaks the 5 s bound of totality, at its capacity too. Without hug
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/protocol.md#flow-control-and-bounds) has the summary.
+The [manual](../docs/protocol.md#flow-control-and-bounds) has the summary.
 
 | Mechanism | Rule |
 |---|---|

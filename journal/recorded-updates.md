@@ -62,7 +62,7 @@ and then is the record. Among chains of format 1, the mark now needs an older ti
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/protocol.md#records) has the summary.
+The [manual](../docs/protocol.md#records) has the summary.
 
 A chain of originals is recorded as a prefix, so the log keeps one `end` index per chain, forever. `broadcast/records.rs` decides from it whether an update is recorded:
 

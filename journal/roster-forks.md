@@ -25,7 +25,7 @@ verified afterwards. Only a branch that most nodes hold can deliver, so the manu
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/roster.md#forks) has the summary.
+The [manual](../docs/roster.md#forks) has the summary.
 
 A node switches to a branch with a higher version that its current authority has signed, unless that branch gives a message that it has
 delivered another sender or key. If the other side has several versions, continue until the number is higher than all of them. You can also apply

@@ -62,7 +62,7 @@ version and to one random advertiser. Without that one, a hostile member that an
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/roster.md#growth) has the summary.
+The [manual](../docs/roster.md#growth) has the summary.
 
 A new member accepts history only from so many delivery reports that one is honest. `sign` and `apply` therefore refuse a version whose
 continuing members, less the tolerated faults of the new roster, [cannot supply those reports](../docs/bounds.md), and name a step that works.

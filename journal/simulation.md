@@ -107,7 +107,7 @@ Scaling the interval and slot count by `512 / sample_size` alone brings them wit
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/simulator.md) has the summary.
+The [manual](../docs/simulator.md) has the summary.
 
 Time advances in steps no longer than the smallest network delay, so nodes run in parallel within a step. Each node is driven
 like the daemon: it reads its socket, polls the engine, then writes and sends. A busy node sleeps until its next batch or the end of a write.

@@ -40,7 +40,7 @@ thread, which is why appends go through the page cache (`storage-write-path.md`)
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/storage.md#memory) has the summary.
+The [manual](../docs/storage.md#memory) has the summary.
 
 | In memory | Size |
 |---|---|

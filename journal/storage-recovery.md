@@ -48,7 +48,7 @@ Emptying the directory automatically would need no operator, but could destroy t
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/storage.md#faults) has the summary.
+The [manual](../docs/storage.md#faults) has the summary.
 
 A payload in the outbox has a second copy in another sector before the node answers, if the update is `queued` or the node is `disconnected`. Any other is stored again when it is sent,
 and gets that copy after 2 s if nothing has been delivered since, and otherwise after 15 s.

@@ -25,7 +25,7 @@ replays 20 times the peak rate. Output to a file, or without a checkpoint, does 
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/cli.md#subscribe) has the summary.
+The [manual](../docs/cli.md#subscribe) has the summary.
 
 | Consumer | A record is taken when | If the consumer fails |
 |---|---|---|

@@ -30,7 +30,7 @@ every size up to 1,200, and at every 53rd size from there to 5,000. At these tim
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/bounds.md#search-and-arithmetic) has the summary.
+The [manual](../docs/bounds.md#search-and-arithmetic) has the summary.
 
 For a given `S`, the search takes the highest `C`, then the highest `R`, that keep the commit phase below half the stall
 limit with `h - o` voters and below `epsilon / 100` with `h - l`. For each `F` it takes the highest live `E`, and keeps the

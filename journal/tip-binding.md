@@ -80,7 +80,7 @@ Tags were only a third of a frame, so the steps were the larger gain. `bench-nod
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/protocol.md#votes-on-the-wire) has the summary.
+The [manual](../docs/protocol.md#votes-on-the-wire) has the summary.
 
 | Form | Bound if |
 |---|---|

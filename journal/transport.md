@@ -124,7 +124,7 @@ Left as they are:
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/transport.md) has the summary.
+The [manual](../docs/transport.md) has the summary.
 
 ### Rejections
 

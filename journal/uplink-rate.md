@@ -61,7 +61,7 @@ With the transport alone (`tests/transport/{slow_links,uplink_rate}.rs`, one see
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/transport.md#uplink-rate) has the summary.
+The [manual](../docs/transport.md#uplink-rate) has the summary.
 
 The node measures its uplink with a *train*: padding between two timing requests to each of 12 random peers, sent at once. It enlarges the train until that takes about 250 ms.
 If the uplink is slower than `network.uplink_mbit`, the node paces itself to 90% of the result, and at least 8 kB/s. `nuhaven_transport_pacing_bytes_per_second` shows the rate.

@@ -32,7 +32,7 @@ Tests: `crates/nuhaven-store/tests/store/{working_space,blobs}.rs`.
 
 ## Exact rules
 
-As of release 0.8.0. The [manual](../docs/storage.md#working-space) has the summary.
+The [manual](../docs/storage.md#working-space) has the summary.
 
 | Contents | Size | Released |
 |---|---|---|
