@@ -146,6 +146,8 @@ impl TestNode {
 #[derive(Default)]
 pub struct NullStorage {
     batch_count: u64,
+    /// The result of every lookup in memory.
+    pub cached_message: Option<Message>,
 }
 
 impl Storage for NullStorage {
@@ -179,7 +181,7 @@ impl Storage for NullStorage {
         u64::MAX
     }
     fn try_look_up(&mut self, _: Lookup) -> Result<Found, NotInMemory> {
-        Err(NotInMemory)
+        self.cached_message.clone().map(|message| Found::Message(Box::new(message))).ok_or(NotInMemory)
     }
     fn start_lookups(&mut self, _: LookupOwner, _: &[Lookup]) {}
     fn cancel_lookups(&mut self, _: &[LookupOwner]) {}

@@ -31,6 +31,9 @@ const CATCH_UP_COUNT: f64 = 32.0;
 const PEER_RESERVED_SHARE: f64 = 1.0 / 24.0;
 /// Served cost is forgotten with this time constant. A member that pulls all the time thus yields to one that catches up.
 const USAGE_SECONDS: f64 = 10.0;
+/// The peers that have waited this long, divided by their role's weight, get every second turn. Otherwise idle peers that
+/// start to pull could interrupt a catch-up for longer than [`crate::timeouts::GAP_DEADLINE`].
+const MAX_RANKED_WAIT: Duration = Duration::from_secs(1);
 /// The transport cannot withdraw a response, so a slow session's responses wait here, where a cancellation reaches them.
 const MAX_PEER_BACKLOG: usize = 2 * MAX_MESSAGE_SIZE;
 
@@ -65,9 +68,17 @@ struct Peer {
     remaining_bytes: usize,
     /// Its position in the order of service.
     rank: Rank,
+    /// See [`MAX_RANKED_WAIT`]. The wait starts at its last turn, or when its queue stops being empty.
+    overdue_at: Duration,
     /// Cost that is added at its next turn.
     deferred_cost: u64,
     reserved_bucket: Bucket,
+}
+
+impl Peer {
+    fn start_wait(&mut self, now: Duration, limits: &Limits) {
+        self.overdue_at = now + MAX_RANKED_WAIT.div_f64(limits.role_weights.get_relative_weight(self.role));
+    }
 }
 
 #[derive(Default)]
@@ -75,6 +86,10 @@ pub struct Responder {
     peers: MemberTable<Peer>,
     /// The peers with queued lookups.
     order: BTreeSet<(Rank, MemberId)>,
+    /// The same peers, by [`Peer::overdue_at`].
+    wait_order: BTreeSet<(Duration, MemberId)>,
+    /// Alternates with each turn.
+    is_overdue_turn: bool,
     /// Indexed by [`Role`].
     read_counts: [usize; 2],
     bucket: Bucket,
@@ -104,16 +119,37 @@ impl Responder {
         let (peer, slots) = (&mut self.peers[member], BTreeSet::from_iter(slots));
         peer.lookups.retain(|&(_, lookup, _)| get_slot(lookup).is_none_or(|slot| !slots.contains(&slot)));
         if peer.lookups.is_empty() {
-            self.order.remove(&(peer.rank, member));
+            self.remove_from_orders(member);
         }
+    }
+
+    fn insert_into_orders(&mut self, member: MemberId) {
+        let peer = &self.peers[member];
+        self.order.insert((peer.rank, member));
+        self.wait_order.insert((peer.overdue_at, member));
+    }
+
+    fn remove_from_orders(&mut self, member: MemberId) {
+        let peer = &self.peers[member];
+        self.order.remove(&(peer.rank, member));
+        self.wait_order.remove(&(peer.overdue_at, member));
+    }
+
+    fn pop_next_peer(&mut self, now: Duration) -> Option<MemberId> {
+        let &(overdue_at, oldest) = self.wait_order.first()?;
+        let is_overdue = self.is_overdue_turn && now >= overdue_at;
+        let member = if is_overdue { oldest } else { self.order.first()?.1 };
+        self.remove_from_orders(member);
+        Some(member)
     }
 
     /// `lookup` is a [`Lookup::Message`] or a [`Lookup::Delivery`].
     pub fn queue_lookup(&mut self, now: Duration, limits: &Limits, member: MemberId, lookup: Lookup, extent: Extent) {
-        let peer = &mut self.peers[member];
-        if peer.lookups.is_empty() {
-            self.order.insert((peer.rank, member));
+        if self.peers[member].lookups.is_empty() {
+            self.peers[member].start_wait(now, limits);
+            self.insert_into_orders(member);
         }
+        let peer = &mut self.peers[member];
         let (peer_count, min_size) = match peer.role {
             Role::Voter => (limits.role_weights.other_count, PEER_QUEUE_SIZES.0),
             Role::Observer => (self.order.len(), 1),
@@ -156,7 +192,7 @@ impl Responder {
         while backlog < limits.get_uplink_bytes(MAX_UPLINK_BACKLOG)
             && (backlog <= max_idle_backlog || self.reserved_bucket.try_take(now, reserved_rate, 0.0))
             && self.bucket.try_take(now, rate, 0.0)
-            && let Some(position @ (_, member)) = self.order.pop_first()
+            && let Some(member) = self.pop_next_peer(now)
         {
             let peer = &mut self.peers[member];
             while peer.lookups.pop_front_if(|(expires_at, ..)| *expires_at <= now).is_some() {
@@ -179,7 +215,7 @@ impl Responder {
                 };
             let has_turn = peer.reserved_bucket.try_take(now, peer_rate, 0.0) || backlog <= max_idle_backlog;
             if !has_turn || queues.get_queued_bytes(member) >= MAX_PEER_BACKLOG || (result.is_err() && !may_read) {
-                blocked.push(position);
+                blocked.push(member);
                 continue;
             }
             // A peer repeats its pull while a slow link blocks it here. One response answers all copies.
@@ -195,9 +231,13 @@ impl Responder {
             let peer = &mut self.peers[member];
             let cost = (std::mem::take(&mut peer.deferred_cost) + 1) as f64;
             peer.rank.add_cost(now, (cost / limits.role_weights.get_relative_weight(peer.role)) as u64);
-            self.order.extend((!peer.lookups.is_empty()).then_some((peer.rank, member)));
+            peer.start_wait(now, limits);
+            self.is_overdue_turn ^= true;
+            if !peer.lookups.is_empty() {
+                self.insert_into_orders(member);
+            }
         }
-        self.order.extend(blocked);
+        blocked.into_iter().for_each(|member| self.insert_into_orders(member));
     }
 
     pub fn handle_read(
@@ -267,6 +307,39 @@ fn get_reserved_rate(limits: &Limits) -> Rate {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::test_support::{NullStorage, create_limits, create_messages};
+    use crate::timeouts::GAP_DEADLINE;
+    use crate::types::EmptyQueues;
+
+    /// Member 1 saturates the responder from the start, and `later_count` others from 20 s on.
+    fn measure_longest_wait(later_count: u16) -> Duration {
+        let (limits, message) = (create_limits(600), create_messages(0, &[10_000]).remove(0));
+        let (mut responder, mut storage) = (Responder::default(), NullStorage::default());
+        let lookup = Lookup::Message(message.header().reference());
+        storage.cached_message = Some(message);
+        let (mut served_at, mut longest_wait) = (Duration::ZERO, Duration::ZERO);
+        for now in (0..40_000).step_by(2).map(Duration::from_millis) {
+            for member in (1..=1 + if now.as_secs() < 20 { 0 } else { later_count }).map(MemberId) {
+                if responder.peers[member].lookups.is_empty() {
+                    responder.start_pull(member, Role::Voter, u32::MAX);
+                    responder.queue_lookup(now, &limits, member, lookup, Extent::Header);
+                }
+            }
+            let mut transmits = Vec::new();
+            responder.poll_responses(now, &limits, &EmptyQueues, &mut storage, &mut transmits);
+            if transmits.iter().any(|transmit| transmit.peer == MemberId(1)) {
+                served_at = now;
+            }
+            longest_wait = longest_wait.max(now - served_at);
+        }
+        longest_wait
+    }
+
+    #[test]
+    fn catch_up_is_served_within_the_gap_deadline_when_idle_peers_start_to_pull() {
+        let waits = [1, 4, 100].map(measure_longest_wait);
+        assert!(waits.iter().all(|&wait| wait < GAP_DEADLINE / 2), "the longest waits are {waits:?}");
+    }
 
     #[test]
     fn peer_that_pulls_all_the_time_ranks_behind_a_burst_and_recovers_when_idle() {
