@@ -104,7 +104,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 Each bug has one entry, `bug-ID-title.md`, with its finder, cause, fix, test and cost. The id's letter names the area: R for rosters and keys, U for updates,
 M for gaps and stalls, N for the node and its tools, Q for subscribers and the API, V for the console, and P for performance.
 [known-issues-0.6.0](known-issues-0.6.0.md) says what became of those that release 0.6.0 left open, and [changed-tests-one-id](changed-tests-one-id.md) judges the tests that changed with them.
-[changed-tests-stripes](changed-tests-stripes.md) judges the tests that changed with the stripes, and the fixes of their review.
+[changed-tests-stripes](changed-tests-stripes.md) judges the tests that changed with the stripes, and the fixes of their review. [review-0.9.0](review-0.9.0.md) covers the later changes.
 For the earlier fixes, [cost-of-fixes](cost-of-fixes.md) measures them together, and [changed-tests](changed-tests.md) judges the tests that they changed.
 [limits-and-contradictions](limits-and-contradictions.md) goes through the limits of release 0.2.0 that were weaker than its promises.
 
