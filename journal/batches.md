@@ -57,6 +57,9 @@ The same benchmark, alternately, on 32 otherwise idle cores:
 | Before | 13,199, 13,445, 14,807 |
 | After the three changes below | 15,695, 15,206, 15,390 |
 
+With the testnet's former budget of 10,000 per second, six runs gave 8,118 to 8,340, on `tmpfs` and on a disk alike. Why one sender gets only 82% of the budget is untraced. A new testnet now has 30,000.
+The default roster's 11 MB/s cannot carry 10,000 such updates at all.
+
 So the earlier misses came from the load. The changes were timed only together; the shares are from profiles under load.
 
 - A poll visits only the waiters that have changed. The scan was about 10% of the engine thread, against the 2% above.

@@ -41,6 +41,7 @@ The times are from the call of `publish` to the subscriber's output, for 60 urge
 | Alters them | 146 ms | 227 ms |
 | Fills the link with heartbeats | 239 ms | 1,293 ms |
 
+Three further runs of 80 updates each had maxima of 728, 174 and 990 ms for the first, and 1,467, 1,013 and 1,308 ms for the last.
 At a load average of 130, the maxima for the first and the last were 993 and 1,697 ms. Ten members hide one cost: a filtered stream reports its position with 45 bytes per sender, at doubling intervals of up to 300 s.
 With 3,000 senders and three nodes, that is 405 KB, or 1.6 s of this link. It is calculated, and not fixed. Sending the report in parts would delay the end of `--no-follow`, which waits for it.
 

@@ -85,7 +85,9 @@ The store's benchmark with `--attributes --current-state --rate 2000` has 2,400 
 | Also a prefetch of the next message's cache lines | 6.1, 8.0, 8.2 µs |
 | Also no write of the messages, as a bound for every design that avoids the copy | 5.3, 6.1, 6.7 µs |
 
-The guess that the copy is the cost was wrong: without the write, it stays above 4 µs. The rest is flat, and looks like cache misses in the index and the messages. Most of the kept gain is a cost per roster version, which a short run overstates.
+On a machine that ran only this and test networks, three runs of 50,000 updates with the kept variant took 9.0, 4.8 and 4.5 µs at 1 KiB, and 16.8, 6.8 and 6.4 µs at 4.3 KB. The slow ones were the first on a new virtual machine. An update without a subject takes 0.2 µs.
+
+The guess that the copy is the cost was wrong: without the write, the loaded machine stays above 4 µs. The rest is flat, and looks like cache misses in the index and the messages. Most of the kept gain is a cost per roster version, which a short run overstates.
 Copying only before a segment is pruned was rejected for that reason, and because retention by age waits for no reader: a federation that restarts with a lower limit would lose its entries. **The limit of 3% is missed if over about half of the updates have a subject.**
 
 ## Reinstated members

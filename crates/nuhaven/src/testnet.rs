@@ -98,7 +98,8 @@ fn create_federation(arguments: &Arguments, manifest_file: &Path) -> Result<Fede
     let Quota { messages_per_second, bytes_per_second, .. } = Quota::HUB;
     let specification = FederationSpec {
         seed: rand::random(),
-        budget: Budget { messages_per_second, bytes_per_second },
+        // One sender gets less than the whole budget, and must be able to reach its quota.
+        budget: Budget { messages_per_second: 3 * messages_per_second, bytes_per_second },
         nodes: (0..node_count).map(create_node).collect(),
     };
     if !arguments.init_only {
