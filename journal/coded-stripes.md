@@ -63,7 +63,8 @@ These are of 4dba7b0f, at 2,000 updates/s on `wan` with a fifth of the nodes hos
 | | `mixed` | 792 | 861 | |
 | | `mixed`, crash | 900 | 11,874 | Under 1 s before the crash. 10.8 s of it until the signature. Recovery 7.7 s, which violates totality |
 
-A run of `flood-hub` with the fix, on a machine that lost 46% of its time to other tenants, collapsed from its first second. It shows nothing about the fix.
+With that fix and the new pulls, in ef0223ff, 50 processes under `flood-hub` had a p99 of 715, 701 and 719 ms over 24 s, against 847, 1,030 and 2,053 ms in alternating runs, and 707 ms over 60 s with seed 302.
+On a machine that lost 21 to 30% of its time to other tenants, 60 s took 40, 37 and 22 s, so floods still win once CPU is short. At 512 nodes there were [further causes](returning-nodes.md).
 
 Earlier, shorter runs were `simulate --full-quorums --network wan --rate 2000 --byzantine 0.2 --seed 101`, one each, on several commits. A flood's damage grows with time, so they understate it.
 

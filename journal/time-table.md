@@ -1,5 +1,7 @@
 # Where the time goes
 
+The [last section](#full-size-with-coded-stripes) has the runs of the present design at full size.
+
 **Question.** With 3,000 real processes at 2,000 updates/s under the brief's mix, are the machines busy, is it the tail, or do they wait for each other?
 One machine cannot answer it: 3,000 processes need about 600 cores. The scale model has shallower trees, fewer senders and a sixth of the hosts, so it has less of a tail.
 
@@ -230,3 +232,58 @@ With the brief's mix, the only violations were 20,726 deliveries beyond the 5 s 
 **Question.** Do 3,000 real processes with stripes hold 2,000 updates/s under the brief's mix? If not, which rate holds, and what is the bottleneck? Do all fences end within 30 s of a cold start?
 Stripes have only run with full quorums, in stripes of 16 members and with a sixth of the attackers. One machine cannot simulate 3,000 of them under load, and no smaller cluster runs them: 500 four-core hosts already give a node only a third of a core.
 Since the last runs, a starved node follows at less cost, offers are verified by sampling, and pulls no longer overflow a downlink. The runs stop at the first rate that holds.
+
+**Answer.** No rate held within 2 s. At 2,000/s the network collapses, as with trees, because the hosts have no idle CPU. At 100 to 200/s nine tenths of the nodes are idle most of the time and deliver within 0.1 to 0.3 s of each other,
+and the rest is the tail: nodes on hosts that lose half of their time to other tenants. The cold start meets its 30 s in three of four runs.
+
+One run per column, of 6a70c218, on 500 four-core AMD EPYC hosts with the network and command [above](#full-size-with-relay-trees), `net.core.rmem_max` at 8 MiB, and 45 s from the start of the processes to the load. 400 hosts ran six honest nodes each.
+The fixed computation took 1.9 to 7.0 s, 2.4 s at the median, and left out 31 hosts. The last two runs also left out the 30 hosts with the most violations in the second, which crowded the attackers onto 39 hosts and may have weakened them.
+`mixed` with a crash was not run, since the lighter mix had collapsed.
+
+| | Mix, 2,000/s | Mix, 200/s | `silent`, 200/s | Mix, 100/s |
+|---|---|---|---|---|
+| Seconds of load; vote and batch interval, ms; seed | 60; 300, 50; 401 | 24; 400, 60; 401 | 24; 300, 60; 402 | 24; 500, 60; 402 |
+| Hosts; those of the attackers | 469; 69 | 469; 69 | 439; 39 | 439; 39 |
+| Elapsed; limit, s | Unfinished; 60.3 | Unfinished; 24.3 | 28.0; 24.3 | Unfinished; 24.3 |
+| Updates at every honest node | 0 of 61,169 | 0 of 4,542 | **All 4,821** | 1,705 of 2,470 |
+| p50, p99 at the last node, s | Never | Never | 3.1, 11.5 | 14.4, never |
+| p99 at the median node, s | Never | Never | 1.74 | 2.96 |
+| Violations; all are of totality and liveness | 671,317 | 61,500 | 856, all late | 11,177 |
+| Cores and packets/s per node | 0.26; 5,771 | 0.17; 3,873 | 0.08; 2,469 | 0.13; 2,993 |
+| Largest resident size, MB | 273 | 189 | 106 | 149 |
+| **Cold start, s: 50% of the nodes, 90%, last** | | | | |
+| Ready | 8.3, 10.9, 17.3 | 8.2, 10.5, never | 7.9, 8.4, 9.3 | 7.7, 8.1, 12.5 |
+| Fence | 13.8, 20.8, **29.0** | 13.7, 21.0, never (0.8%) | 12.9, 19.8, **22.7** | 12.8, 19.5, **24.2** |
+| **Typical update, s: 50%, 90%, last** | | | | |
+| Payload held | 28.1, never | 0.71, 1.22, never | 0.38, 0.48, 2.38 | 0.44, 0.58, 8.4 |
+| Ready | Never | 1.93, 2.46, never | 0.82, 0.90, 2.76 | 1.07, 1.20, 14.4 |
+| Commit | Never | 2.74, 3.23, never | 1.14, 1.21, 2.91 | 1.57, 1.64, 14.4 |
+| Client | Never | 3.28, 3.58, never | 1.42, 1.52, 3.03 | 2.07, 2.15, 14.4 |
+| Share of the sampled deliveries that took place, % | 14.3 | 98.2 | 100 | 99.9 |
+| **Time of the first 90% / last 10%, %** | | | | |
+| Engine thread computing | 26 / 24 | 17 / 18 | 7 / 10 | 13 / 17 |
+| Engine thread waiting for a CPU | 57 / 68 | 25 / 53 | 4 / 20 | 12 / 42 |
+| Engine thread waiting for input | 17 / 9 | 58 / 29 | 89 / 70 | 75 / 42 |
+| Disk | 3 / 3 | 6 / 9 | 3 / 8 | 4 / 11 |
+| Uplink sending | 25 / 14 | 26 / 12 | 9 / 9 | 14 / 14 |
+| Following | 1 / 11 | 0 / 51 | 0 / 5 | 0 / 9 |
+| Host: nodes | 40 / 37 | 29 / 31 | 12 / 17 | 22 / 28 |
+| Host: tunnels and interrupts | 38 / 39 | 37 / 36 | 29 / 22 | 33 / 26 |
+| Host: stolen | 18 / 22 | 10 / 24 | 15 / 38 | 11 / 33 |
+| Host: idle | 4 / 2 | 24 / 9 | 44 / 22 | 34 / 13 |
+| Updates whose last node had a slower host, % | 9 | 100 | 96 | 100 |
+| **Received per node and second** | | | | |
+| Vote packets; control packets | 832; 1,176 | 1,076; 1,016 | 1,355; 38 | 846; 754 |
+| Sent: queried slots; probes. Handshakes | 4,021; 703; 80 | 548; 110; 9 | 5; 65; 0 | 227; 155; 12 |
+
+### What stands in the way at full size
+
+1. **A starved node cannot shed its packets.** In the last two runs, the last node's host lost 51% of its time. Its engine computed for 14 to 18% of the time and waited for a CPU for over half of it.
+   The tunnels take more of a host than its six nodes do, and that cost follows the packets, not the updates.
+2. **The attack is most of the load at a low rate.** It raises the control packets from 38 to 754 per second, and two thirds of the deliveries at 200/s were of Byzantine messages. Each is within its sender's allowance, and 600 allowances add up.
+3. **Overload still adds work.** At 2,000/s each node sent 703 probes and completed 80 handshakes per second, and only 1% of the time was spent following. When all nodes are equally slow, none sees that it is behind, and the senders' windows start open.
+4. **The first seconds after the step.** Even with silent attackers the p99 was 11.5 s in the first three seconds, and under 3 s in the last six. With over 256 hosts, the tunnels delay the first packets to a peer that was not used lately, which may be the cause. It was not traced.
+
+The test cannot separate the product from these hosts: a real agency has a core and a link of its own, which only the simulator provides, and only up to 512 nodes at peak.
+
+**Wrong guesses.** That a tenth of the rate would hold under the mix. That a short computation finds the slow hosts: the stolen time moves, and after 61 hosts were left out, others lost as much.
