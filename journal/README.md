@@ -50,6 +50,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 | [uplink-rate](uplink-rate.md) | Finding a slow uplink without a setting |
 | [transport-paths](transport-paths.md) | Routes, packet sizes and name lookups |
 | [node-cost](node-cost.md) | CPU time per delivery: votes, cache misses and the coded layer |
+| [starved-follower](starved-follower.md) | Why a node without enough CPU gets whole messages instead of shards |
 | [transport-cost](transport-cost.md) | CPU time per packet |
 | [log-format-6](log-format-6.md) | Carriers and the outbox in the log |
 | [working-space](working-space.md) | The size limit bounds history |

@@ -3,10 +3,63 @@
 **Problem.** On shared hosts a node gets a third of a core, and one starved node sets the p99. A voter must need at most 0.75 of
 the CPU time of ddf6299 in `bench-node`, with a goal of 0.5.
 
-**Result.** With coded stripes, a node needs **1.24 times** the CPU of ddf6299 without AVX-512, so **the requirement is missed**.
-Votes and rules take 30% less time in a replay. In the whole node these changes save about 5%, which is within the noise.
+**Result.** A voter needs **1.17 times** the CPU of ddf6299 without AVX-512, after 1.24 in release 0.8.0, so **the requirement is missed**.
+[A node that follows](starved-follower.md) needs 0.7 times.
 
-## The whole node
+## Release 0.9.0
+
+`nuhaven-harness bench-node --nodes N --rate 2000 --duration 20`, and 16 s below 3,000 members; release profile; µs per delivery. An otherwise idle 32-core AMD EPYC virtual machine without AVX-512.
+The commits alternated three times. The settings of each run ran at once: eight for ddf6299 and eleven for this release, which may count against it. Every run delivered every message, and no node stopped voting.
+
+| Members, setting | ddf6299 | 0.9.0 | Ratio of medians |
+|---|---|---|---|
+| 3,000, MTU 1,500; twice per run | 121, 127, 123; 121, 127, 122 | 142, 137, 149; 140, 143, 149 | **1.17** |
+| 3,000, MTU 60,000 | 118, 124, 120 | 139, 134, 144 | 1.17 |
+| 3,000, `--batch-interval-ms 31` | 120, 122, 121 | 133, 132, 139 | 1.10 |
+| 1,000 | 104, 107, 106 | 121, 115, 126 | 1.15 |
+| 512 | 102, 104, 100 | 121, 128, 129 | 1.27 |
+| 200 | 88, 87, 84 | 103, 105, 104 | 1.19 |
+| 50 | 72, 75, 72 | 101, 102, 99 | 1.41 |
+
+At 200 and 1,000 members the measured node sent a half or less of its usual packets, for a reason that was not traced, so those figures may be too low.
+At 3,000 members it receives 17,400 packets per second and sends 15,000, or 7,300 and 7,200 at MTU 60,000. Its peak resident memory is 128 to 131 MB.
+
+**With AVX-512** there is one valid pair, on a machine at a load of 120: 204 against 168 µs, or 1.22. In two more pairs both nodes stopped voting. **The cost under attack was not measured.**
+
+| Share of a voter's samples without AVX-512, % | 0.8.0 | 0.9.0 |
+|---|---|---|
+| Signatures | 24.7 | 16.8 |
+| Vote frames: decoding, binding, counting and encoding | 15.4 | 17.4 |
+| Sending, of which in the kernel | 17.5, 12.5 | 19.4, 12.9 |
+| Receiving, of which in the kernel and for storing shards | 16.1, 3.7, 3.9 | 18.3, 4.5, 3.9 |
+| Decoding units, of which their multiplication tables | 5.0, 1.5 | 4.1, under 0.4 |
+| Log and client stream | 8.3 | 9.1 |
+
+### Offers are verified at random
+
+Signatures were a quarter of a voter without AVX-512, and the offers' were 44% of them. Earlier profiles, all with AVX-512, had hidden that.
+A member that is no root now verifies an offer with a probability of its cost over 32 KiB. With the trial of shards, which a voter does not use, that took it from 136, 137, 156 and 153 µs to 129, 131, 136, 132, 140 and 142, or about 7%.
+The ranges touch, and the profiles above give 9%.
+
+| Risk | Bound |
+|---|---|
+| A root forges offers | It can expect 32 KiB of them per ban and member. One invalid offer drops the unverified ones of its batch |
+| Forgeries use an honest sender's credit | Every offer is verified once the sender has used half of it |
+| An honest root passes on a forgery | Roots verify every offer |
+| A forged unit gets its alleged sender banned | No ban rests on an unverified offer. A sender of false small units is therefore banned later |
+
+Every message's own signature is still verified. Rejected: verifying an offer only if its unit fails, which lets a root forge all that it can send in that time; and 64-bit weights in the batch, which save 2.5% by calculation and change its bound.
+
+### Smaller changes, and what was left
+
+- **The code's multiplication tables are computed once.** Without GFNI, the library computed 32 products for each coefficient of each unit. That was 1.5% in the profile, and is within the noise of the total.
+- **The node sends while it reads a long socket queue**, or a starved one loses its pacer's credit. This was not measured.
+- **A batch interval of 31 ms** saves 7%. It is not the default, because its latency was not measured in a large network.
+- **Not built: shards that refer to their packets.** Storing them stalls on cold writes, but is only 4% of a voter, and one shard would keep a whole packet in memory.
+
+No further change in this design reaches 0.75. Vote frames and their packets are about a third of a voter, so that takes a longer vote interval or a smaller sample.
+
+## Release 0.8.0
 
 `nuhaven-harness bench-node --nodes 3000 --rate 2000 --duration 20`, release profile, in µs per delivery. An otherwise idle 32-core AMD EPYC
 virtual machine (family 25) **without AVX-512**. The two commits alternated three times, and the five settings of each run ran at once.
@@ -30,10 +83,9 @@ The longer batch interval saves 7%, and adds 15 ms to the p99 of 744. A second s
 | `--cpu-limit 0.3`, p99 in ms | 876, 1,077, 1,206 | 831, 813, 1,134 |
 | `--cpu-limit 0.2`, p99 in ms | no result in 64 s, 31,049, no result in 64 s | 30,101, 12,826, no result in 64 s |
 
-**A node with 60% of the CPU that it needs misses its 2 s by far.** It stops voting and still falls behind; the cause was not traced.
-Not measured: the ratio with AVX-512, the cost under attack, and the two gossip libraries.
+A node with 60% of the CPU that it needed stopped voting, and still fell behind. That has [its own entry](starved-follower.md).
 
-## What stands in the way
+## What stood in the way
 
 Shares of the engine thread in all samples of the node, in percent, on the loaded machine below, which has AVX-512. The run with stripes was
 following for most of the time and had the endless fence (see below), so it understates votes and packets.

@@ -73,7 +73,7 @@ A 32-core AMD EPYC virtual machine without AVX-512, release profile, default set
 iroh-gossip had `--active-view-size 7` at 100 nodes. Nuhaven ran the `nuhaven` binary through `nuhaven-harness run --network lan
 --byzantine 0 --drain-timeout 5 --verify-timeout 1 --node-binary PATH`. gossipsub, the slower library, was not measured again.
 
-### CPU per delivery: one half is narrowly met, one third is missed
+### CPU per delivery with relay trees: one half is narrowly met, one third is missed
 
 Commit c3eda0e, 6 s per run. Figures are µs; the ratio is of the medians. Single pairs range from 0.39 to 0.53.
 
@@ -87,6 +87,18 @@ Commit c3eda0e, 6 s per run. Figures are µs; the ratio is of the medians. Singl
 
 At 100 nodes and 500/s, about half of the improvement over the first results is iroh-gossip's higher figure. It now has the larger
 active view, without which it does not reach all nodes. Against its earlier 226 µs the ratio would be 0.57.
+
+### With coded stripes: one half is missed
+
+Release 0.9.0, 50 nodes, 1,000 messages/s for 6 s, seeds 1 to 3, alternating, without AVX-512. **The machine waited for its host about as long as it computed**, so every figure is too high, and the series needs repeating on a quiet one.
+
+| | Nuhaven | iroh-gossip | gossipsub |
+|---|---|---|---|
+| CPU, µs per delivery | 219, 230, 163 | 228, 226, 221 | 380, 352, 339 |
+| p99, ms | 655, 559, 229 | 523, 574, infinite | 991, 1,515, infinite |
+| Share delivered everywhere | 1, 1, 1 | 1, 1, 0 | 0.996, 0.993, 0.23 |
+
+The ratio of the medians is 0.97. Neither 100 nodes nor the highest rate was measured with the stripes.
 
 ### Highest rate: missed on one shared disk
 
