@@ -2,7 +2,7 @@
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
-use nuhaven_oracle::{Failure, Response};
+use nuhaven_oracle::{Failure, Response, TOTALITY_LIMIT};
 use nuhaven_proto::engine::{Link, PublishError, PublishRequest, UpdateState, UpdateStatus};
 use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
@@ -267,4 +267,28 @@ fn stranded_updates_with_one_key_both_spread_after_another_roster_change() {
         run.change_roster(SENDER);
         run.run_for(1000);
     });
+}
+
+/// The suspended process signs the client's retry before it learns that its clone has published that update.
+#[test]
+fn failed_copy_does_not_hide_the_saved_update_of_another_data_directory() {
+    let mut run = Script::new(7).start_run();
+    run.publish_update(SENDER);
+    run.run_for(1000);
+    run.simulation.apply_action(&Action::StartClone { node: SENDER });
+    let update = run.publish_update(SENDER);
+    run.simulation.run_for(TOTALITY_LIMIT);
+    run.simulation.apply_action(&Action::SwitchClone { node: SENDER });
+    run.simulation.run_for(TOTALITY_LIMIT);
+    run.simulation.apply_action(&Action::EndClone { node: SENDER });
+    run.simulation.run_for(TOTALITY_LIMIT);
+    let responses = run.simulation.list_responses(update);
+    assert!(responses.iter().any(|&response| Some(response) == OUTCOME_UNKNOWN), "precondition: the copy has failed");
+    assert!(matches!(responses.last(), Some(Response::Saved(_))), "precondition: the client has published it again");
+    assert_eq!(run.list_failure_causes(SENDER), []);
+    let response_count = run.simulation.list_responses(update).len();
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    run.simulation.run_for(TOTALITY_LIMIT);
+    assert!(run.simulation.list_responses(update).len() > response_count, "precondition: the client retries");
+    run.finish(&[]);
 }

@@ -31,6 +31,11 @@ impl Engine {
             .try_read(|engine| engine.run_publisher(|publisher, context| publisher.check_request(context, request)));
         let update = match checked?? {
             Checked::Repeated(status) => return Ok(status),
+            Checked::Superseded(update) => {
+                return Ok(
+                    self.run_publisher(|publisher, context| publisher.replace_superseded_update(context, update))
+                );
+            }
             Checked::New(update) => update,
         };
         self.run_publisher(|publisher, context| publisher.check_new_update(context, &update))?;

@@ -215,8 +215,8 @@ impl Publisher {
         }
     }
 
-    /// Removes the queued update `number`, which repeats `same`.
-    fn merge_update(&mut self, context: &mut Context<'_>, number: Number, same: SameUpdate) {
+    /// Removes the queued or failed update `number`, which repeats `same`, and returns its new status.
+    pub(super) fn merge_update(&mut self, context: &mut Context<'_>, number: Number, same: SameUpdate) -> UpdateStatus {
         let outbox_id = self.outbox.get(number).outbox_id();
         let status = match same {
             SameUpdate::InOutbox(other) => {
@@ -229,7 +229,9 @@ impl Publisher {
             forward_outbox_id(context.log, outbox_id, original);
         }
         self.outbox.remove(context.log, number);
-        self.events.push(UpdateStatus { outbox_id, batch: context.log.request_sync(), ..status });
+        let status = UpdateStatus { outbox_id, batch: context.log.request_sync(), ..status };
+        self.events.push(status);
+        status
     }
 }
 

@@ -136,6 +136,16 @@ impl Publisher {
         Ok(None)
     }
 
+    /// Returns the failed update with the key and the content of `request`.
+    pub(super) fn find_failed_update(&self, request: &Request) -> Option<Number> {
+        let is_same = |other: Fingerprint| other.matches(Fingerprint::from_request(request.key_hash, request));
+        let mut failed = self
+            .outbox
+            .iter_by_key(request.key_hash)
+            .filter(|(_, update)| matches!(update.state(), UpdateState::Failed(_)));
+        failed.find(|(_, update)| Fingerprint::from_update(update).is_some_and(is_same)).map(|(number, _)| number)
+    }
+
     /// Refuses a retry with an unknown key that this node may have forgotten.
     pub(super) fn check_horizon(&self, log: &mut Log, request: &Request) -> Result<(), PublishError> {
         let (state, first_attempt_micros) = (&self.state, request.first_attempt_micros);

@@ -25,6 +25,8 @@ const OVERLOAD_RATE: Rate = Rate::new(Quota::DEFAULT.bytes_per_second as f64, 12
 
 /// A request whose key and links have been looked up.
 pub enum Checked {
+    /// The request repeats a failed update, and another data directory has published an equal one.
+    Superseded(SupersededUpdate),
     Repeated(UpdateStatus),
     New(NewUpdate),
 }
@@ -38,16 +40,33 @@ pub struct NewUpdate {
     unknown_link: Option<MessageId>,
 }
 
+pub struct SupersededUpdate {
+    failed_number: Number,
+    same: SameUpdate,
+}
+
 impl Publisher {
+    /// Removes the failed update, which an automatic retry would otherwise find after the client has got the other one.
+    pub fn replace_superseded_update(&mut self, context: &mut Context<'_>, update: SupersededUpdate) -> UpdateStatus {
+        self.merge_update(context, update.failed_number, update.same)
+    }
+
     /// Does all the reads for a request, and changes nothing, so a failed read needs no undo.
     pub fn check_request(&self, context: &mut Context<'_>, request: PublishRequest) -> Result<Checked, PublishError> {
         check_limits(request.payload.len(), request.links.len(), request.content_type.as_bytes())?;
         let may_queue = request.may_queue;
         let (mut request, payload) = split_request(request, context.now.unix_micros);
         let unknown_link = self.resolve_links(context.log, context.recorded, &mut request.links);
-        Ok(match self.find_same_update(context.log, &request, None)? {
-            Some(SameUpdate::InOutbox(number)) => Checked::Repeated(self.get_status(number)),
-            Some(SameUpdate::InLog(key)) => {
+        let same = self.find_same_update(context.log, &request, None)?;
+        // A crash can leave the failed update itself with a saved key.
+        let is_other_update = |&number: &Number| !matches!(&same, Some(SameUpdate::InLog(key)) if self.outbox.find_by_id(key.reference.id) == Some(number));
+        let failed_number = self.find_failed_update(&request).filter(is_other_update);
+        Ok(match (same, failed_number) {
+            (Some(same), Some(failed_number)) if request.first_attempt_micros.is_none() => {
+                Checked::Superseded(SupersededUpdate { failed_number, same })
+            }
+            (Some(SameUpdate::InOutbox(number)), _) => Checked::Repeated(self.get_status(number)),
+            (Some(SameUpdate::InLog(key)), _) => {
                 let mut status = self.to_key_status(context.log, context.recorded, &key);
                 // The request has what the log lacks for the outbox id of a pruned update of message format 1.
                 if status.outbox_id == OutboxId::from_key(key.key_hash) {
@@ -57,7 +76,7 @@ impl Publisher {
                 }
                 Checked::Repeated(status)
             }
-            None => {
+            (None, _) => {
                 let (urgent_count, urgent_bytes) = self.outbox.get_urgent_size();
                 let uses_reserve = request.is_urgent()
                     && urgent_count < MAX_OUTBOX_MESSAGES / URGENT_RESERVE_DIVISOR
