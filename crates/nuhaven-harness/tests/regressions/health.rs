@@ -122,6 +122,19 @@ fn lag_covers_a_pause_or_a_partition_until_its_backlog_is_delivered() {
     }
 }
 
+/// The quorum then includes this node, which gets no frames from itself.
+#[test]
+fn lag_of_a_pause_ends_with_the_minimum_of_voters() {
+    let mut run = Script::new(6).with_byzantine(5..6, "silent").start_run();
+    run.run_for(TOTALITY_MS);
+    run.apply_operations(&[Pause], &[0]);
+    run.run_for(TOTALITY_MS);
+    run.apply_operations(&[Resume], &[0]);
+    run.run_for(TOTALITY_MS);
+    assert!(run.is_ready(0));
+    assert_eq!(run.simulation.get_engine(0).get_status().lag, std::time::Duration::ZERO);
+}
+
 /// Delays every packet to node 0, and calls `check_state` with the time after each step of 20 ms.
 fn run_with_downlink_delay(run: &mut Run, end_ms: u64, get_delay_ms: fn(u64) -> u64, check_state: fn(&mut Run, u64)) {
     let (packet_sender, packet_receiver) = std::sync::mpsc::channel();

@@ -95,7 +95,7 @@ impl Engine {
         } else if self.outage.is_open() {
             let (voters, thresholds) =
                 (self.broadcast.samples().voters(), self.broadcast.samples().current().thresholds);
-            let behind_count = self.subscriptions.count_behind(voters);
+            let behind_count = self.subscriptions.count_behind(voters, self.member_id);
             let backlogs = self.list_backlogs();
             // A delivery leaves the backlog before it is durable.
             let has_backlog = backlogs.iter().any(|&(_, count)| count > 0);

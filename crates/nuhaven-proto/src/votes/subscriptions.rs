@@ -163,12 +163,12 @@ impl Subscriptions {
         by_sample.max(select(samples.committee().report_threshold, |voter| voter.is_in_committee))
     }
 
-    /// Counts the streams that are known to lack frames.
-    pub fn count_behind(&self, voters: &[Voter]) -> usize {
+    /// Counts the streams that are known to lack frames. This node, `own_id`, sends none to itself.
+    pub fn count_behind(&self, voters: &[Voter], own_id: MemberId) -> usize {
         let is_behind = |voter: &Voter| {
             self.subscriptions.get(usize::from(voter.number)).is_some_and(|subscription| subscription.is_behind)
         };
-        voters.iter().filter(|voter| self.is_expected(**voter) && is_behind(voter)).count()
+        voters.iter().filter(|voter| voter.member != own_id && self.is_expected(**voter) && is_behind(voter)).count()
     }
 
     /// Requests the voter's whole state again.
