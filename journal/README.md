@@ -31,6 +31,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 | [one-id-review](one-id-review.md) | An independent attack on that argument and its code |
 | [engine-components](engine-components.md) | Components instead of controllers, and the fair order |
 | [scale-model](scale-model.md) | Holes, queries and the send window under attack on real hosts |
+| [returning-nodes](returning-nodes.md) | Floods and crashes at 512 nodes |
 | [vote-tag-bounds](vote-tag-bounds.md) | The margin that short tags cost |
 | [threshold-search](threshold-search.md) | Computing the thresholds at every start |
 | [signature-verification](signature-verification.md) | The vectorized batch verifier |

@@ -100,12 +100,12 @@ The [manual](../docs/oracle.md) has the summary.
 | `authenticity` | All records of an id have equal fields and a valid signature under the roster version of the `origin_seq`. An honest sender's message has the size and the links of a request that was not refused. No node holds evidence against an honest key |
 | `consistency` | A `seq` names one id, in all logs and in what an honest node signs. So does an `origin_seq`. An honest sender's update is renumbered only across a steep roster step or a change of its key, after an upgrade or a stall of 60 s, or outside limit 4 |
 | `no_duplicates` | No log and no subscriber has an id twice, or an alias. An update is delivered under one id, and is signed again only after a disk loss or a reported failure |
-| `no_reordering` | A sender's delivered updates form one chain by `prev`. An update that was accepted before another was requested precedes it. No record is `late`, or follows a gap that contains it |
+| `no_reordering` | A sender's delivered updates form one chain by `prev`. An update that was accepted before another was requested precedes it, unless the other is urgent. No record is `late`, or follows a gap that contains it |
 | `causal_order` | Each link and `prev` is earlier in the log, or inside an earlier gap. For a subscriber, a gap over a carrier of that update counts too. A node lists under `links` only what it has delivered |
 | `idempotency` | One data directory answers one key with one id, and never takes `saved` back, except as an unknown outcome if nodes prune. No two ids are `saved` for one key, and a saved id has the request's content |
 | `durability` | A saved update stays in its sender's log, or returns to it. A cursor stays valid unless its node loses its disk or prunes. A delivered message gets 404 only once that node has pruned it |
 | `checkpoints` | A stream from a checkpoint is the node's log, in order, without what the subscriber has. It gets 410 or a gap only for what the node does not retain |
-| `gaps` | No honest member retained the end of the range while it was connected throughout the last 5 s of the wait, which only a new process begins anew. A wait begins anew with each process, and omits the time in which the node was paused or slow. Without pruning there is no gap |
+| `gaps` | No honest member retained the end of the range while it was connected throughout the last 5 s of the wait. A wait begins anew with each process, and omits the time in which the node was paused or slow. Without pruning there is no gap |
 | `totality` | Every reachable node has what one honest node has delivered, as a record or inside a gap |
 | `totality_time` | It has it within 5 s. After an outage the limit is the backlog's transfer time at 70% of the spare link speed, if that is longer, plus 5 s if nodes prune. In the promise check, a node is `ready` within the same limit |
 | `latency` | Only in the promise check: an accepted update is delivered within 7 s of its request or of its sender's return. It reaches each node within 2 s at p99, unless that node or the sender has an outage or is within its catch-up time |
