@@ -231,6 +231,7 @@ class FaultInjector:
             # The wiped node may have confirmed messages that no other node has delivered yet.
             start = time.time()
             self.kill_nodes(shuffled)
+            self.add_fault("kill", start, shuffled[:1])
             self.restart_nodes("wipe", shuffled[:1], downtime)
             self.add_fault("kill", start, shuffled[1:])
             self.start_nodes(shuffled[1:])

@@ -18,6 +18,7 @@ from .updates import decode_attributes, derive_attributes, generate_payload, par
 
 POLL_INTERVAL_SECONDS = 0.1
 RECENT_LINE_COUNT = 1000
+MAX_STREAM_SECONDS = 2
 # A node keeps unread records for this long after its start.
 MAX_READ_DELAY_SECONDS = 5
 MAX_RECORD_COUNT = 2**64 - 1
@@ -54,6 +55,12 @@ def list_false_fields(record: dict[str, Any], sender_name: str) -> list[str]:
     }
     forged_fields = list_forged_fields(record) if "header" in record else []
     return forged_fields + [name for name, is_equal in comparisons.items() if not is_equal]
+
+
+def interrupt_stream(connection: Connection, has_ended: threading.Event) -> None:
+    """An interruption has no effect during the handshake with a paused node, so it is repeated."""
+    while not has_ended.wait(MAX_STREAM_SECONDS):
+        connection.interrupt_read()
 
 
 class Readers:
@@ -210,14 +217,14 @@ class Readers:
         refusal_count = 0
         while not self.stopped.wait(POLL_INTERVAL_SECONDS):
             connection = generator.choice(connections)
-            timer = threading.Timer(2, connection.interrupt_read)
-            timer.start()
+            has_ended = threading.Event()
+            threading.Thread(target=interrupt_stream, args=(connection, has_ended), daemon=True).start()
             query = f"follow=true&limit={generator.randint(1, 500)}" + (
                 "&accept_gap=true" if refusal_count >= 3 else ""
             )
             outcome = self.read_from_checkpoint(connection, self.node.index, checkpoint, query)
             refusal_count = refusal_count + 1 if outcome == "pruned" else 0
-            timer.cancel()
+            has_ended.set()
         if self.has_read_log():
             self.read_from_checkpoint(connections[self.node.index], self.node.index, checkpoint, "accept_gap=true")
 
