@@ -12,6 +12,8 @@ A change of the engine gives a seed another run, and all five seeds pass at 0.8.
 | ef0223ff (0.8.0) | 2000001 to 2002500 | 2,500 | 1 |
 | ef0223ff | 2002501 to 2008500 | 6,000 | 2 |
 | 28c47078, with the fixes of those three | 2010001 to 2015000 | 5,000 | 4 |
+| A first fix of 2014554, not landed | From 3000001 | 810, then stopped | 7, all from that fix |
+| 3fdd3a02 | From 3010001 | 2,095, then stopped | 21, of which 20 were one false lag |
 
 ## What they found
 
@@ -22,7 +24,10 @@ A change of the engine gives a seed another run, and all five seeds pass at 0.8.
 | 2012470 | An update never reached four of five honest nodes | A node was outside its own sample of 8 when it became ready. Three of nine members were then revoked, the sender among them, and the node entered its sample. Every other member that enters sends its earlier votes, but nothing counted the node's own. It stayed one ready vote short, and all needed its commit. | A roster change counts the node's own votes again. That seed passes with only this change. |
 | 2013258 | A node failed for lack of space | A fault of the simulator: it freed the disk of the running clone only. | It frees both. |
 | 2013962 | A gap although a member retained the range | The holder restarted 18 ms before the gap, after 21 s offline. The searching node had waited for 3 s, but lacked CPU for the last second, and the oracle took the end of that for the start of its wait. | The oracle was wrong. It now begins the wait anew only with a new process. After a pause or a throttle, the node's running time within the last 5 s counts. |
-| 2014554 | `failed` after `saved` | A node and its clone both signed one request. The fence failed the node's copy and adopted the other. The failed entry stayed in the outbox, and an automatic retry found it first. | The request with which the client publishes it again now removes the failed entry, as it does if no equal update exists. A first fix let every retry prefer the saved update. Five of 616 schedules then failed, because a client went from one id to another without seeing a failure. |
+| 2014554 | `failed` after `saved` | A node and its clone both signed one request. The fence failed the node's copy and adopted the other. The failed entry stayed in the outbox, and an automatic retry found it first. | The request with which the client publishes it again now removes the failed entry, as it does if no equal update exists. A first fix let every retry prefer the saved update. Seven of 810 schedules then failed, because a client went from one id to another without seeing a failure. |
+| 3010662 and 19 others | A lag that never ended | The new lag after an outage counted the node's own stream as behind. | It counts only other senders. All 20 seeds pass. |
+| 3010359 | A restarted sender's updates waited 60 s | Voters had a gap without an id over its last update, because too few honest members had delivered that before it was pruned. They cannot echo an original after it, only the carrier that follows the stall. | Open, as `known_issue_m79`. |
+| 3020911 | A retry became a second update | The node's clock was set back four days, and its disk was lost. The [key horizon](key-horizon.md#exact-rules) of its own gap was limited by that clock. | The limit no longer applies to an attempt that is later than the clock. The case remains if the clock was also wrong for the update after the gap, or has since passed the attempt. |
 
 The shared deadline has a price. An honest holder whose round trip stays above 3 s, and of which no response is arriving, used to be awaited up to a round trip of 5 s. Its sessions time out at that delay anyway.
 Sending a pull along with each repeated search would keep that case. It was not built, because behind a slow downlink every member answers late, and each would then send a message.

@@ -4,9 +4,10 @@ use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume};
 use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::message::{Draft, Header};
 use nuhaven_proto::types::{Class, MemberId, Seq, Slot};
+use nuhaven_proto::wire;
 use nuhaven_store::{EntryBody, ReadOptions};
 
-use crate::script::{Run, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
+use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
 
 pub const GAP_TIMEOUT_MS: u64 = nuhaven_proto::timeouts::GAP_DEADLINE.as_millis() as u64;
 const RESTART_MS: u64 = 250_000;
@@ -415,4 +416,42 @@ fn successor_of_a_delivered_and_pruned_message_waits_for_no_other_chain() {
     let later = open_chain_in_new_roster(&mut run, first, "later");
     run.run_for(TOTALITY_MS);
     assert_eq!([withheld, later].map(|message| run.find_delivery(0, message.id).is_some()), [false, true]);
+}
+
+/// Two returning nodes get floors without an id, as they do if too few honest members have delivered the pruned tip.
+/// An original decides its `prev`, so they cannot echo it. Only the carrier after the stall needs no id.
+#[test]
+#[should_panic(expected = "known issue M79")]
+fn known_issue_m79_restarted_sender_stalls_if_voters_have_a_gap_without_an_id_over_its_last_update() {
+    let (sender, returning_nodes) = (0, [5, 6]);
+    let mut run = Script::new(7).with_retention(1000, &[]).start_run();
+    run.apply_operations(&[Kill], &returning_nodes);
+    run.publish_update(sender);
+    run.run_for(3 * TOTALITY_MS);
+    let (packet_sender, packet_receiver) = std::sync::mpsc::channel();
+    run.drop_packets(&returning_nodes, move |packet| {
+        let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
+        let Some(wire::Packet::Answers(mut answers)) = control else { return false };
+        for answer in &mut answers {
+            answer.votes.clear();
+            answer.floor.iter_mut().for_each(|floor| floor.last_id = None);
+        }
+        let bytes = wire::Packet::Answers(answers).encode();
+        let is_changed = bytes != packet.bytes;
+        is_changed && packet_sender.send(Packet { bytes, ..*packet }).is_ok()
+    });
+    run.apply_operations(&[Restart], &returning_nodes);
+    run.wait_until(2 * TOTALITY_MS, 10, |run| {
+        packet_receiver.try_iter().for_each(|packet| run.simulation.inject_packet(packet));
+        returning_nodes.iter().all(|&node| run.list_gaps(node).first().is_some_and(|gap| gap.last_id.is_none()))
+    });
+    run.pass_all_packets();
+    run.apply_operations(&[Kill], &[3, 4]);
+    run.apply_operations(&[Kill, Restart], &[sender]);
+    let next = run.publish_update(sender);
+    run.run_for(TOTALITY_MS);
+    let is_in_time = run.list_publications(sender).contains(&next);
+    run.run_for(STALL_TIMEOUT_MS + TOTALITY_MS);
+    run.assert_saved(sender, &[next]);
+    assert!(is_in_time, "known issue M79");
 }

@@ -292,3 +292,22 @@ fn failed_copy_does_not_hide_the_saved_update_of_another_data_directory() {
     assert!(run.simulation.list_responses(update).len() > response_count, "precondition: the client retries");
     run.finish(&[]);
 }
+
+/// The node's clock dates the gap an hour too early, but the update after the gap has the right time.
+#[test]
+fn retry_from_before_a_gap_is_refused_after_a_step_back_of_the_clock_and_a_disk_loss() {
+    let mut run = Script::new(7).with_retention(TOTALITY_MS, &[]).start_run();
+    run.run_for(1000);
+    let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros);
+    let create_request = || PublishRequest::from(create_content("closed", &[]));
+    run.publish_request(SENDER, create_request()).unwrap();
+    run.run_for(3 * TOTALITY_MS);
+    let later = run.publish_update(SENDER);
+    run.run_for(1000);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: -HOUR_MICROS });
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!((run.list_gaps(SENDER).len(), run.list_publications(SENDER)), (1, vec![later]), "precondition");
+    let result = run.publish_request(SENDER, PublishRequest { first_attempt_micros, ..create_request() });
+    assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
+}

@@ -149,8 +149,12 @@ impl Publisher {
     /// Refuses a retry with an unknown key that this node may have forgotten.
     pub(super) fn check_horizon(&self, log: &mut Log, request: &Request) -> Result<(), PublishError> {
         let (state, first_attempt_micros) = (&self.state, request.first_attempt_micros);
-        let closed_micros =
-            if request.is_urgent() { state.urgent_gap_horizon_micros } else { state.gap_horizon_micros };
+        // A thief's timestamp may be far in the future, so the time of the gap's discovery limits it. That time is no
+        // limit if this node's clock is behind, which an attempt after `timestamp_micros` shows.
+        let is_clock_behind = first_attempt_micros > Some(request.timestamp_micros);
+        let limit_micros = if is_clock_behind { u64::MAX } else { state.urgent_gap_horizon_micros };
+        let urgent_micros = if request.is_urgent() { state.urgent_gap_horizon_micros } else { 0 };
+        let closed_micros = state.gap_horizon_micros.min(limit_micros).max(urgent_micros);
         let gap_micros = closed_micros.max(state.open_gap.map_or(0, |(_, micros)| micros));
         let horizon_micros = log.storage.get_key_horizon_micros(first_attempt_micros.unwrap_or(0)).max(gap_micros);
         match first_attempt_micros {

@@ -384,8 +384,7 @@ impl Publisher {
             }
         }
         if let Some((_, gap_micros)) = self.state.open_gap.take_if(|(last, _)| origin.slot.seq > *last) {
-            self.state.gap_horizon_micros =
-                self.state.gap_horizon_micros.max(header.timestamp_micros().min(gap_micros));
+            self.state.gap_horizon_micros = self.state.gap_horizon_micros.max(header.timestamp_micros());
             self.state.urgent_gap_horizon_micros = self.state.urgent_gap_horizon_micros.max(gap_micros);
             self.write_state(context.log);
         }

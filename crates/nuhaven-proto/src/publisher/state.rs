@@ -40,9 +40,9 @@ pub struct SenderState {
     pub restored_through: Option<Seq>,
     /// All carriers of this roster version are renumbered, because members may have refused others.
     pub renumbered_version: u16,
-    /// The keys of updates up to this time may be inside a gap.
+    /// The latest timestamp of an update after a gap. The keys of earlier updates may be inside that gap.
     pub gap_horizon_micros: u64,
-    /// The same for urgent updates. The update after a gap does not bound their time, because they may have passed it.
+    /// The time at which that gap was found. Only this bounds urgent updates, which may have passed the one after the gap.
     pub urgent_gap_horizon_micros: u64,
     /// The last slot and the time of a gap, until the timestamp of a later update bounds those inside it.
     pub open_gap: Option<(Seq, u64)>,
