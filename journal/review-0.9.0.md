@@ -12,7 +12,7 @@ Findings come from reading, unless a measurement is given. [changed-tests-stripe
 | Upgrades | A node that needed an upgrade kept counting votes under its outdated roster | Fixed |
 | [Observers](observers.md#what-was-wrong-at-first) | Four defects in reads, reports, credit and windows | Fixed |
 | Pushes to followers | Which partner pushes a slot is public, so hostile senders could direct their large messages to hostile followers | Fixed by a byte limit per follower |
-| [Lag after an outage](returning-nodes.md) | `maintain_outage` tolerates 203 of 512 streams that lack frames, but an observer or a follower expects only 128. The outage then ends after `STRAGGLER_TIMEOUT` without any frame | Open. It should also require `report_threshold` current streams of the committee |
+| Lag after an outage | `maintain_outage` tolerates 203 of 512 streams that lack frames, but an observer or a follower expects only 128. The outage then ends after `STRAGGLER_TIMEOUT` without any frame | Open. It should also require `report_threshold` current streams of the committee |
 | Confirmations | A lying node can suppress the warning about an omission, by reporting lag or by reconnecting | Open. It changes no delivery |
 
 No defect was found in the handshake's choice of a wire version, in the verification of a random share of small offers, in the recount of a node's own votes, or in the counting of votes: no quorum counts an observer.

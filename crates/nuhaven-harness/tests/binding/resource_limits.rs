@@ -39,7 +39,9 @@ fn repeated_copies_are_relayed_only_within_the_quota_of_their_sender() {
 
 #[test]
 fn offers_of_a_queued_message_cost_no_signature_check() {
-    let (mut node, message) = Node::start();
+    let (mut node, _) = Node::start();
+    // An offer of this size is always verified, unlike a small one.
+    let message = node.sign_edited(None, |draft| draft.content.payload = vec![0; 40_000].into());
     for (has_queued_copy, expected_count) in [(true, 0), (false, 1)] {
         if has_queued_copy {
             send_offer(&mut node, &message, SENDER.index(), 0);
