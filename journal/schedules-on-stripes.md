@@ -28,6 +28,7 @@ A change of the engine gives a seed another run, and all five seeds pass at 0.8.
 | 3010662 and 19 others | A lag that never ended | The new lag after an outage counted the node's own stream as behind. | It counts only other senders. All 20 seeds pass. |
 | 3010359 | A restarted sender's updates waited 60 s | Voters had a gap without an id over its last update, because too few honest members had delivered that before it was pruned. They cannot echo an original after it, only the carrier that follows the stall. | Open, as `known_issue_m79`. |
 | 3020911 | A retry became a second update | The node's clock was set back four days, and its disk was lost. The [key horizon](key-horizon.md#exact-rules) of its own gap was limited by that clock. | The limit no longer applies to an attempt that is later than the clock. The case remains if the clock was also wrong for the update after the gap, or has since passed the attempt. |
+| 3022226 | The same | The clock was set back 8 minutes before a rollback, and no update followed the gap. | While a gap is open, an attempt over 60 s ahead of the node's clock gets `outcome_unknown`. Without that tolerance, a client with a small skew that always sends `first_attempt` could never publish. |
 
 The shared deadline has a price. An honest holder whose round trip stays above 3 s, and of which no response is arriving, used to be awaited up to a round trip of 5 s. Its sessions time out at that delay anyway.
 Sending a pull along with each repeated search would keep that case. It was not built, because behind a slow downlink every member answers late, and each would then send a message.

@@ -311,3 +311,23 @@ fn retry_from_before_a_gap_is_refused_after_a_step_back_of_the_clock_and_a_disk_
     let result = run.publish_request(SENDER, PublishRequest { first_attempt_micros, ..create_request() });
     assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
 }
+
+/// No update follows the gap, so only the node's clock dates it.
+#[test]
+fn open_gap_refuses_a_retry_whose_first_attempt_is_over_a_minute_ahead_of_the_clock() {
+    let mut run = Script::new(7).with_retention(TOTALITY_MS, &[]).start_run();
+    run.run_for(1000);
+    let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros);
+    let create_request = |text| PublishRequest::from(create_content(text, &[]));
+    run.publish_request(SENDER, create_request("closed")).unwrap();
+    run.run_for(3 * TOTALITY_MS);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: -HOUR_MICROS });
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!((run.list_gaps(SENDER).len(), run.list_publications(SENDER)), (1, vec![]), "precondition");
+    let result = run.publish_request(SENDER, PublishRequest { first_attempt_micros, ..create_request("closed") });
+    assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
+
+    let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros + 1_000_000);
+    run.publish_request(SENDER, PublishRequest { first_attempt_micros, ..create_request("open") }).unwrap();
+}
