@@ -62,6 +62,8 @@ impl Transaction<'_> {
                 *fetch = FetchProgress { first: fetch.first, ..create_progress(self.reader, sender) };
             }
             fetch.updated_subjects.insert(subject_hash);
+            // A follower may hold an entry that this record replaces and that the table lacks.
+            *self.transitions = Transitions::new(position);
         }
         let previous = table.find_entry(subject_hash);
         // Only a `late` record is below the entry of its subject.

@@ -309,3 +309,18 @@ fn damaged_or_deleted_file_makes_the_state_incomplete_and_never_wrong() {
         }
     }
 }
+
+#[test]
+fn follower_is_outdated_by_an_update_whose_replaced_entry_is_missing() {
+    let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+    store.commit_records(&[Record::Gap(Gap { first_index: 0, last: create_slot(1, 9), last_id: None })]);
+    let (start, range) = (store.reader.get_end_cursor(), get_missing_range(&state));
+    store.deliver_messages(&[sign_update(1, 10, set_subject("road/9"), 10)]);
+    let middle = store.reader.get_end_cursor();
+    let result = state.list_transitions(start..middle, &Filter::default(), 1);
+    assert!(matches!(result, Err(ReadError::StateOutdated)), "{result:?}");
+
+    apply_fetch(&state, range, &[]);
+    store.deliver_messages(&[sign_update(1, 11, set_subject("road/10"), 10)]);
+    assert_eq!(state.list_transitions(middle..store.reader.get_end_cursor(), &Filter::default(), 1).unwrap(), []);
+}
