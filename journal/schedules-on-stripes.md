@@ -14,6 +14,7 @@ A change of the engine gives a seed another run, and all five seeds pass at 0.8.
 | 28c47078, with the fixes of those three | 2010001 to 2015000 | 5,000 | 4 |
 | A first fix of 2014554, not landed | From 3000001 | 810, then stopped | 7, all from that fix |
 | 3fdd3a02 | From 3010001 | 2,095, then stopped | 21, of which 20 were one false lag |
+| 1b9e60eb | 3020001 to 3030000 | 3,955 at 10:37, still running | 3, all after a step back of a clock |
 
 ## What they found
 
@@ -27,8 +28,9 @@ A change of the engine gives a seed another run, and all five seeds pass at 0.8.
 | 2014554 | `failed` after `saved` | A node and its clone both signed one request. The fence failed the node's copy and adopted the other. The failed entry stayed in the outbox, and an automatic retry found it first. | The request with which the client publishes it again now removes the failed entry, as it does if no equal update exists. A first fix let every retry prefer the saved update. Seven of 810 schedules then failed, because a client went from one id to another without seeing a failure. |
 | 3010662 and 19 others | A lag that never ended | The new lag after an outage counted the node's own stream as behind. | It counts only other senders. All 20 seeds pass. |
 | 3010359 | A restarted sender's updates waited 60 s | Voters had a gap without an id over its last update, because too few honest members had delivered that before it was pruned. They cannot echo an original after it, only the carrier that follows the stall. | Open, as `known_issue_m79`. |
-| 3020911 | A retry became a second update | The node's clock was set back four days, and its disk was lost. The [key horizon](key-horizon.md#exact-rules) of its own gap was limited by that clock. | The limit no longer applies to an attempt that is later than the clock. The case remains if the clock was also wrong for the update after the gap, or has since passed the attempt. |
-| 3022226 | The same | The clock was set back 8 minutes before a rollback, and no update followed the gap. | While a gap is open, an attempt over 60 s ahead of the node's clock gets `outcome_unknown`. Without that tolerance, a client with a small skew that always sends `first_attempt` could never publish. |
+| 3020911 | A retry became a second update | The node's clock was set back four days, and its disk was lost. The [key horizon](key-horizon.md#exact-rules) of its own gap was limited by that clock. | The limit no longer applies to an attempt that is later than the clock. |
+| 3022226 | The same | The clock was set back before a rollback, and no update followed the gap. | After a gap, an attempt over 60 s ahead of the node's clock gets `outcome_unknown`. Without that tolerance, a client with a small skew that always sends `first_attempt` could never publish. The case remains once the clock has nearly reached the attempt, or is corrected. |
+| 3023191 | A restored backup sent its queued updates again | The backup predated the first fence, and the clock had been set back a week. Its queue therefore seemed newer than the lost directory's last activity. | Queued updates that are dated over 60 s ahead of the clock also fail as overtaken. Only this seed tests it. |
 
 The shared deadline has a price. An honest holder whose round trip stays above 3 s, and of which no response is arriving, used to be awaited up to a round trip of 5 s. Its sessions time out at that delay anyway.
 Sending a pull along with each repeated search would keep that case. It was not built, because behind a slow downlink every member answers late, and each would then send a message.

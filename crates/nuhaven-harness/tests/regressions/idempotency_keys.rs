@@ -312,9 +312,9 @@ fn retry_from_before_a_gap_is_refused_after_a_step_back_of_the_clock_and_a_disk_
     assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
 }
 
-/// No update follows the gap, so only the node's clock dates it.
+/// The node's clock dates both the gap and the update after it an hour too early.
 #[test]
-fn open_gap_refuses_a_retry_whose_first_attempt_is_over_a_minute_ahead_of_the_clock() {
+fn retry_from_over_a_minute_ahead_of_the_clock_is_refused_after_a_gap() {
     let mut run = Script::new(7).with_retention(TOTALITY_MS, &[]).start_run();
     run.run_for(1000);
     let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros);
@@ -324,10 +324,15 @@ fn open_gap_refuses_a_retry_whose_first_attempt_is_over_a_minute_ahead_of_the_cl
     run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: -HOUR_MICROS });
     run.apply_operations(&[Wipe, Restart], &[SENDER]);
     run.run_for(TOTALITY_MS);
-    assert_eq!((run.list_gaps(SENDER).len(), run.list_publications(SENDER)), (1, vec![]), "precondition");
-    let result = run.publish_request(SENDER, PublishRequest { first_attempt_micros, ..create_request("closed") });
+    assert_eq!((run.list_gaps(SENDER).len(), run.list_updates(SENDER)), (1, vec![]), "precondition");
+    let create_retry = || PublishRequest { first_attempt_micros, ..create_request("closed") };
+    let result = run.publish_request(SENDER, create_retry());
     assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
 
     let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros + 1_000_000);
     run.publish_request(SENDER, PublishRequest { first_attempt_micros, ..create_request("open") }).unwrap();
+    run.run_for(2000);
+    assert_eq!(run.list_updates(SENDER).len(), 1, "precondition: an update follows the gap");
+    let result = run.publish_request(SENDER, create_retry());
+    assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
 }

@@ -55,6 +55,7 @@ impl Publisher {
             let original = fetched.get(&tip.id).cloned().or_else(|| context.log.storage.read_message(tip));
             self.mark_overtaken_queue(
                 context.log,
+                context.now.unix_micros,
                 original.map_or(u64::MAX, |original| original.header().timestamp_micros()),
             );
             let last_known = self.state.known_through.max(last_update.map(|last| last.slot.seq));
@@ -165,13 +166,15 @@ impl Publisher {
     /// of this one, and may have sent or deleted them.
     ///
     /// Before its first fence, a directory usually replaces a lost one instead. Only `active_at_micros`, the last known
-    /// activity of the other directory, tells the two cases apart.
-    pub(super) fn mark_overtaken_queue(&mut self, log: &mut Log, active_at_micros: u64) {
+    /// activity of the other directory, tells the two cases apart, unless the clock has been set back since the update.
+    pub(super) fn mark_overtaken_queue(&mut self, log: &mut Log, now_micros: u64, active_at_micros: u64) {
         let was_in_use = self.state.proposal.is_some() || self.state.known_through.is_some();
         let active_at_micros = if was_in_use { u64::MAX } else { active_at_micros };
         for number in Vec::from_iter(self.outbox.iter_queued()) {
             let update = self.outbox.get(number);
-            if update.accepted_at.is_none() && !update.is_overtaken && update.timestamp_micros() <= active_at_micros {
+            let is_clock_behind = update.timestamp_micros().saturating_sub(now_micros) > super::keys::MAX_SKEW_MICROS;
+            let may_be_older = update.timestamp_micros() <= active_at_micros || is_clock_behind;
+            if update.accepted_at.is_none() && !update.is_overtaken && may_be_older {
                 self.outbox.modify(log, number, |update| update.is_overtaken = true);
             }
         }

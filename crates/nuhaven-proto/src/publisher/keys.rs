@@ -9,8 +9,8 @@ use crate::recorded::RecordedUpdates;
 use crate::storage::{Record, SavedKey, derive_content_key};
 use crate::types::{KeyHash, MessageId, MessageRef};
 
-/// A `first_attempt` that is further ahead of the node's clock shows that one of the two clocks is wrong.
-const MAX_SKEW_MICROS: u64 = 60_000_000;
+/// A past event that is dated further ahead of the node's clock shows that one of the two readings is wrong.
+pub(super) const MAX_SKEW_MICROS: u64 = 60_000_000;
 
 /// Two requests with one key are the same if either field is equal.
 #[derive(Clone, Copy)]
@@ -158,11 +158,12 @@ impl Publisher {
         let limit_micros = if is_clock_behind { u64::MAX } else { state.urgent_gap_horizon_micros };
         let urgent_micros = if request.is_urgent() { state.urgent_gap_horizon_micros } else { 0 };
         let closed_micros = state.gap_horizon_micros.min(limit_micros).max(urgent_micros);
-        // Only the node's clock dates an open gap. The tolerance keeps a client with a small skew from being refused.
+        // A clock that is behind dates a gap and the update after it too early. A client's small skew is tolerated.
+        let has_gap = state.open_gap.is_some() || state.urgent_gap_horizon_micros > 0;
         let skewed_micros =
             first_attempt_micros.filter(|micros| micros.saturating_sub(request.timestamp_micros) > MAX_SKEW_MICROS);
-        let skewed_horizon_micros = skewed_micros.map_or(0, |micros| micros.saturating_add(1));
-        let gap_micros = closed_micros.max(state.open_gap.map_or(0, |(_, micros)| micros.max(skewed_horizon_micros)));
+        let skewed_horizon_micros = skewed_micros.filter(|_| has_gap).map_or(0, |micros| micros.saturating_add(1));
+        let gap_micros = closed_micros.max(state.open_gap.map_or(0, |(_, micros)| micros)).max(skewed_horizon_micros);
         let horizon_micros = log.storage.get_key_horizon_micros(first_attempt_micros.unwrap_or(0)).max(gap_micros);
         match first_attempt_micros {
             Some(micros) if micros < horizon_micros => Err(PublishError::OutcomeUnknown { horizon_micros }),

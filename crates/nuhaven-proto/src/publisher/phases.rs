@@ -199,7 +199,7 @@ impl Publisher {
         }
         if request.term > self.restored_term && !self.own_terms.contains(&request.term) {
             self.has_other_directory = true;
-            self.mark_overtaken_queue(context.log, request.timestamp_micros);
+            self.mark_overtaken_queue(context.log, context.now.unix_micros, request.timestamp_micros);
         }
         self.handle_term(context, request.term, request.tip.map(|_| request.roster_version));
     }
