@@ -93,16 +93,14 @@ impl Engine {
         if self.state() == NodeState::CutOff {
             self.outage.record_interruption(self.timers.ready_at);
         } else if self.outage.is_open() {
-            let (voters, thresholds) =
-                (self.broadcast.samples().voters(), self.broadcast.samples().current().thresholds);
-            let behind_count = self.subscriptions.count_behind(voters, self.member_id);
+            let samples = self.broadcast.samples();
             let backlogs = self.list_backlogs();
             // A delivery leaves the backlog before it is durable.
             let has_backlog = backlogs.iter().any(|&(_, count)| count > 0);
             let progress = OutageProgress {
                 has_quorum: self.confirmation.is_confirmed()
-                    && behind_count + usize::from(thresholds.commit_threshold) <= voters.len(),
-                has_stragglers: behind_count > 0,
+                    && self.subscriptions.has_current_quorum(samples, self.member_id),
+                has_stragglers: self.subscriptions.count_behind(samples.voters(), self.member_id) > 0,
                 backlog_age: backlogs.iter().map(|&(age, _)| age).max().filter(|_| has_backlog).unwrap_or_default(),
             };
             self.outage.update_progress(self.now.monotonic, progress);
