@@ -133,6 +133,7 @@ These entries describe releases up to 0.6.0, which signed an update again after 
 | [alias-records](alias-records.md) | An update that was signed twice |
 | [offline-queue](offline-queue.md) | Accepting updates while the node may not sign |
 | [history-checker](history-checker.md) | Checking every delivery on many hosts |
+| [final-check](final-check.md) | The independent check of release 0.9.0, with its findings |
 | [promise-check](promise-check.md) | An independent check of the promises |
 | [promise-check-retention](promise-check-retention.md) | The same under retention and roster changes |
 

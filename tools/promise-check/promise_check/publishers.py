@@ -120,14 +120,18 @@ class Publishers:
     def record_exchange(self, publication: Publication, links: list[str] | None, start: float, result: object) -> None:
         fields = {"key": publication.key, "size": publication.size, "links": links, "start": start, "end": time.time()}
         self.writer.write_line("exchange", node=self.node.index, response=result, **fields)
+        if (
+            links is not None
+            and isinstance(result, dict)
+            and (update_id := result.get("queued") or result.get("pending"))
+        ):
+            self.accepted_publications[update_id] = publication
 
     def send_publication(self, connection: Connection, publication: Publication) -> Response:
         start = time.time()
         response = self.send_request(connection, publication, generate_payload(publication.key, publication.size))
         if response.status != NOT_SENT:
             self.record_exchange(publication, publication.links, start, convert_response(response))
-        if response.status == 202:
-            self.accepted_publications[response.body["id"]] = publication
         return response
 
     def create_publication(self, generator: random.Random, pending_link: str | None) -> Publication:
