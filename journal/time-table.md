@@ -163,9 +163,9 @@ The crash was `--faults crash --fault-fraction 0.05 --fault-at 30 --fault-durati
 | Host: idle | 15 / 7 | 15 / 7 | 17 / 7 | 18 / 6 | 31 / 11 |
 | Updates whose last node had a slower host, % | 46 | 63 | 78 | 89 | 78 |
 
-![Latency at the last node](../docs/figures/latency-distribution.svg)
+![Latency at the last node](latency-distribution-six-per-host.svg)
 
-![What an update waits for](../docs/figures/waits.svg)
+![What an update waits for](waits-six-per-host.svg)
 
 - **At 2,000/s the hosts are busy, even with silent attackers.** A vote round takes 510 ms instead of 225, at the same five frames per second and with short queues in the nodes. A host then sends about 90 MB/s, which
   [filled its tunnels](full-scale.md#the-hosts-network) in earlier runs, so the time is probably lost there and in the wait for a CPU. The simulator has no queue that nodes share.
