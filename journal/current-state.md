@@ -48,6 +48,9 @@ A revoked member's entries leave, because nobody could cancel them. A new key ke
 Comparing digests of a sender's state fails for a hub, whose state differs at every member at every moment. But the entries at or below a recorded `seq` only disappear, so votes per entry converge.
 An omission counts only once the requester has the update that may have caused it. Listings have whole ids, which costs 5 KB per entry with a committee of 128.
 
+Release 0.8.0 compared the listings with the engine's deliveries, but the state follows the durable log: in the promise check, a node dropped 6 entries whose replacements were delivered and not yet synced, and answered as complete.
+A listing now counts once the durable log has reached its `end`; discarding the result in the store instead was rejected by reading, because a sender that never pauses could make every round fail.
+
 The first design waited for that proof forever. After an upgrade nobody could give it, and a hostile sender's invented `prior` makes a gap at every node, which would block every unfiltered query.
 So a node settles for what is left once so many members lack the range that no proof can exist. A timeout instead would give a wrong answer whenever the holders were merely offline.
 
@@ -116,7 +119,7 @@ An honest sender can get there only if it adds subjects while its own state is i
 
 The fetch after a gap takes 256 entries per round:
 
-1. It asks the committee to list them, and after 1 s the whole sample. A listing counts once its member has the range, and this node has all that the member had recorded of that sender.
+1. It asks the committee to list them, and after 1 s the whole sample. A listing counts once its member has the range, and this node's durable log has all that the member had recorded of that sender.
 2. An entry stays if 177 of the sample or 68 of the committee list it, and goes if as many omit it. Entries of a recorded range only disappear, so honest members converge.
 3. It pulls the missing messages from up to 8 of those members. A subject that the log has updated since the gap keeps that update.
 

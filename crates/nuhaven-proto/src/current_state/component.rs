@@ -124,8 +124,8 @@ impl CurrentState {
     }
 
     /// The roster must be confirmed. Missing ranges wait for `is_ready`, because each further gap would extend them.
-    pub fn advance_fetch(&mut self, now: Duration, is_ready: bool, samples: &Samples, recorded: &RecordedUpdates) {
-        self.fetch.advance_round(&mut FetchContext { now, is_ready, store: self.store.as_mut(), samples, recorded });
+    pub fn advance_fetch(&mut self, now: Duration, is_ready: bool, samples: &Samples) {
+        self.fetch.advance_round(&mut FetchContext { now, is_ready, store: self.store.as_mut(), samples });
     }
 
     /// Returns the requests of the fetch, and starts the answer to the next one of a member.

@@ -10,7 +10,6 @@ use super::prefetch::Prefetch;
 use super::tally::{Decision, decide_range, is_valid_listing};
 use super::*;
 use crate::flow::Timer;
-use crate::recorded::RecordedUpdates;
 use crate::sample::Samples;
 use crate::verify::Verifier;
 
@@ -31,7 +30,6 @@ pub struct FetchContext<'a> {
     pub is_ready: bool,
     pub store: &'a mut dyn StateStore,
     pub samples: &'a Samples,
-    pub recorded: &'a RecordedUpdates,
 }
 
 pub struct Fetch {
@@ -219,14 +217,13 @@ impl Fetch {
 }
 
 impl Query {
-    /// Returns whether a listing waits for this node's log, which lacks an update that may have removed an entry from it.
+    /// Returns whether a listing waits for the durable log, which lacks an update that may have removed an entry from it.
     /// None waits in a prefetch, whose result is provisional.
     fn count_listings(&mut self, context: &FetchContext<'_>, is_prefetch: bool) -> bool {
         let (listing_size, mut is_log_behind) = (get_listing_size(self.ranges.len()), false);
         for (index, (range, (listing_count, decision))) in self.ranges.iter().zip(&mut self.counts).enumerate() {
-            let end = context.recorded.get_chains(range.first.sender).last().map_or(Seq(0), |chain| chain.last.seq);
             // A gap over carriers records none of their originals.
-            let end = end.max(range.last);
+            let end = context.store.get_durable_end(range.first.sender).max(range.last);
             let get_listing = |member| self.replies.get(&member)?.as_ref()?[index].as_ref();
             let listings =
                 context.samples.voters().iter().filter_map(|&voter| Some((voter, get_listing(voter.member)?)));

@@ -46,6 +46,9 @@ pub trait StateStore: Send {
     /// Lists the ranges of up to `max_count` incomplete senders, from `first_sender` on and then from the first member.
     fn list_missing_ranges(&self, first_sender: MemberId, max_count: usize) -> Vec<MissingRange>;
 
+    /// Returns the highest original of `sender` in the durable log. A job that starts later applies the log at least that far.
+    fn get_durable_end(&self, sender: MemberId) -> Seq;
+
     /// A prefetched entry counts too.
     fn contains_entry(&self, reference: MessageRef) -> bool;
 

@@ -40,7 +40,7 @@ pub fn is_valid_listing(listing: &Listing, range: &MissingRange, listing_size: u
         && listing.entries.iter().all(|entry| (range.first.seq..=range.last).contains(&entry.seq))
 }
 
-/// Returns `None` if the listings decide no part of `range`. They must be valid, and end within this node's log.
+/// Returns `None` if the listings decide no part of `range`. They must be valid, and end within the durable log.
 pub fn decide_range(
     samples: &Samples,
     range: &MissingRange,

@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::fetch::{Fetch, FetchContext};
 use super::*;
 use crate::message::{AttributeValues, Content, Draft};
-use crate::recorded::RecordedUpdates;
 use crate::roster::Reservations;
 use crate::sample::Samples;
 use crate::test_support::{create_key, create_roster, create_signed_roster, create_slot};
@@ -36,7 +35,10 @@ fn create_listing(completeness: Completeness, messages: &[&Message]) -> Listing 
 }
 
 /// Lacks one range, and holds no entry.
-struct EmptyStore(Sender<StateJob>);
+struct EmptyStore {
+    jobs: Sender<StateJob>,
+    durable_end: Seq,
+}
 
 impl StateStore for EmptyStore {
     fn set_rosters(&mut self, _: &RosterHistory) {}
@@ -49,37 +51,44 @@ impl StateStore for EmptyStore {
         vec![create_range()]
     }
 
+    fn get_durable_end(&self, _: MemberId) -> Seq {
+        self.durable_end
+    }
+
     fn contains_entry(&self, _: MessageRef) -> bool {
         false
     }
 
     fn start_job(&mut self, job: StateJob) {
-        self.0.send(job).unwrap();
+        self.jobs.send(job).unwrap();
     }
 }
 
-/// Returns the result of the first successful round within a minute. `respond` gets the responder's rank in the sample.
-fn run_fetch(mut respond: impl FnMut(usize, &StateRequest) -> Option<StateReply>) -> Option<FetchedRange> {
+fn run_fetch(respond: impl FnMut(usize, &StateRequest) -> Option<StateReply>) -> Option<FetchedRange> {
+    run_fetch_with_log(|_| Seq(0), respond).map(|(_, fetched)| fetched)
+}
+
+/// Returns the end time and the result of the first successful round within a minute. `respond` gets the responder's rank
+/// in the sample.
+fn run_fetch_with_log(
+    get_durable_end: impl Fn(Duration) -> Seq,
+    mut respond: impl FnMut(usize, &StateRequest) -> Option<StateReply>,
+) -> Option<(Duration, FetchedRange)> {
     let rosters = RosterHistory::new(create_signed_roster(MEMBER_COUNT), &[]).unwrap();
-    let (samples, recorded) = (Samples::new(&create_key(0), rosters.current().roster()), RecordedUpdates::default());
+    let samples = Samples::new(&create_key(0), rosters.current().roster());
     let ranks = BTreeMap::from_iter(samples.voters().iter().enumerate().map(|(rank, voter)| (voter.member, rank)));
     let (mut fetch, (sender, jobs)) = (Fetch::new(Box::new(BatchVerifier::new([0; 32])), 0, false), channel());
-    let mut store = EmptyStore(sender);
+    let mut store = EmptyStore { jobs: sender, durable_end: Seq(0) };
     (0..600).find_map(|step| {
         let now = Duration::from_millis(100 * step);
-        fetch.advance_round(&mut FetchContext {
-            now,
-            is_ready: true,
-            store: &mut store,
-            samples: &samples,
-            recorded: &recorded,
-        });
+        store.durable_end = get_durable_end(now);
+        fetch.advance_round(&mut FetchContext { now, is_ready: true, store: &mut store, samples: &samples });
         for (peer, nonce, request) in std::mem::take(&mut fetch.requests) {
             respond(ranks[&peer], &request)
                 .into_iter()
                 .for_each(|reply| fetch.handle_reply(&rosters, peer, nonce, reply));
         }
-        if let Ok(StateJob::Apply(mut ranges)) = jobs.try_recv() { ranges.pop() } else { None }
+        if let Ok(StateJob::Apply(mut ranges)) = jobs.try_recv() { Some((now, ranges.pop()?)) } else { None }
     })
 }
 
@@ -136,6 +145,18 @@ fn listings_count_only_from_members_that_have_the_range_and_are_not_ahead() {
     assert!(run(&|rank| (rank % 2 == 1).then(|| create_listing(Completeness::Missing, &[]))).is_none());
     let fetched = run(&|_| Some(create_listing(Completeness::Missing, &[]))).unwrap();
     assert!(fetched.is_partial && fetched.entries.is_empty());
+}
+
+#[test]
+fn omission_is_applied_when_the_durable_log_reaches_the_honest_listings() {
+    let (listed_end, sync_time) = (create_slot(SENDER, 1, 905).seq, Duration::from_secs(3));
+    let get_durable_end = |now| if now < sync_time { Seq(listed_end.0 - 1) } else { listed_end };
+    let result = run_fetch_with_log(get_durable_end, |rank, request| {
+        let end = if rank % 5 == 0 { Seq(u64::MAX) } else { listed_end };
+        answer_request(request, Listing { end, ..create_listing(Completeness::Complete, &[]) }, &[])
+    });
+    let (end_time, FetchedRange { last, entries, is_partial, .. }) = result.unwrap();
+    assert_eq!((end_time, last, entries, is_partial), (sync_time, create_range().last, Vec::new(), false));
 }
 
 #[test]

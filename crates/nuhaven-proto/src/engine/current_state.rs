@@ -51,7 +51,7 @@ impl Engine {
             state.handle_lag(now, lag, broadcast.list_delivered_elsewhere(), broadcast.recorded());
         }
         if can_fetch {
-            state.advance_fetch(now, is_ready, broadcast.samples(), broadcast.recorded());
+            state.advance_fetch(now, is_ready, broadcast.samples());
         }
         for (peer, request) in state.poll_requests(now, &self.limits) {
             self.send_packet(peer, &Packet::State(Box::new(request)));

@@ -5,7 +5,7 @@ use nuhaven_proto::current_state::{
     StateJobResult, StateReply, StateRequest, StateStore, get_listing_size,
 };
 use nuhaven_proto::roster::RosterHistory;
-use nuhaven_proto::types::{MemberId, MessageRef, Slot};
+use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 
 use super::transaction::{Transaction, get_recorded_end, has_reached_slot};
 use super::{CurrentState, SelectedEntry, Table};
@@ -51,6 +51,10 @@ impl<F: FnMut(StateJob) + Send> StateStore for EngineStateStore<F> {
         let senders = table.senders.range(first_sender..).chain(table.senders.range(..first_sender));
         let incomplete = senders.filter(|(_, table)| table.fetch.is_some());
         incomplete.filter_map(|(&sender, _)| table.get_missing_range(sender)).take(max_count).collect()
+    }
+
+    fn get_durable_end(&self, sender: MemberId) -> Seq {
+        get_recorded_end(&self.0.reader, sender)
     }
 
     fn contains_entry(&self, reference: MessageRef) -> bool {

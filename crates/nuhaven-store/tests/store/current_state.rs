@@ -6,7 +6,7 @@ use nuhaven_proto::current_state::{FetchedRange, MissingRange, StateJob, StateSt
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{AttributeValues, Content, Message};
 use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
-use nuhaven_proto::storage::{Gap, Record};
+use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Storage};
 use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
 use nuhaven_store::*;
 
@@ -176,6 +176,24 @@ fn fetch_replaces_the_entries_of_a_gap_and_revives_no_later_cancellation() {
     store.deliver_messages(&[sign_update(1, 20, AttributeValues { cancel: true, ..set_subject("6") }, 0)]);
     apply_fetch(&state, range, &[unchanged.clone(), added.clone(), cancelled_later]);
     assert_eq!(read_state(&state, 0), (list_ids([&unchanged, &added]), Vec::new()));
+}
+
+#[test]
+fn durable_end_excludes_an_unsynced_update_and_a_later_fetch_applies_it() {
+    let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+    let [replaced, replacement] = [0, 10].map(|index| sign_update(1, index, set_subject("road/9"), 10));
+    store.deliver_messages(std::slice::from_ref(&replaced));
+    store.commit_records(&[Record::Gap(Gap { first_index: 1, last: create_slot(1, 9), last_id: None })]);
+    let (range, engine_store) = (get_missing_range(&state), EngineStateStore(state.clone(), drop));
+    store.writer.append(Record::Message(&replacement));
+    store.writer.append(Record::Delivery(replacement.header(), &DeliveryNotes::default()));
+    store.writer.start_sync();
+    assert_eq!(engine_store.get_durable_end(MemberId(1)), range.last);
+
+    store.flusher.flush_batches().unwrap();
+    assert_eq!(engine_store.get_durable_end(MemberId(1)), create_slot(1, 10).seq);
+    apply_fetch(&state, range, &[]);
+    assert_eq!(read_state(&state, 0), (list_ids([&replacement]), Vec::new()));
 }
 
 #[test]
