@@ -14,7 +14,10 @@ A change of the engine gives a seed another run, and all five seeds pass at 0.8.
 | 28c47078, with the fixes of those three | 2010001 to 2015000 | 5,000 | 4 |
 | A first fix of 2014554, not landed | From 3000001 | 810, then stopped | 7, all from that fix |
 | 3fdd3a02 | From 3010001 | 2,095, then stopped | 21, of which 20 were one false lag |
-| 1b9e60eb | 3020001 to 3030000 | 3,955 at 10:37, still running | 3, all after a step back of a clock |
+| 1b9e60eb | From 3020001 | 5,172, then stopped for the final CI | 3, all after a step back of a clock |
+
+The target of 10,000 without a violation is not met. No series has run on the fixes of the last three, only their seeds.
+Up to 32 schedules were running when the last series stopped, among them 3023684 after 857 s and 3023956 after 712 s. The slowest that passed took 800 s on that overloaded machine.
 
 ## What they found
 
