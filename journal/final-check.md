@@ -34,7 +34,7 @@ Answers about filters and the state are located in the node's log by their curso
 ## Runs
 
 These are all runs, except for two trials of 30 s and three experiments on catch-up time. *Last* is a release build of 99d9f3aa with the fix of finding 5, and *debug* a debug build of main with the first observers.
-**Later commits were not checked.** All 15 kinds of fault have a verdict only at 100 updates/s, because runs 6, 8 and 10 were invalid.
+**Later commits were not checked here.** One of them, 55695457, fixes the answers that lacked live entries after a gap. All 15 kinds of fault have a verdict only at 100 updates/s, because runs 6, 8 and 10 were invalid.
 
 | | Build | Nodes | Faults | Updates | Load average | Result |
 |---|---|---|---|---|---|---|

@@ -18,5 +18,5 @@ All 13,990 updates, 6,910 of them replies, appeared once and in order at every n
 
 | Finding of the feature rules | Cause |
 |---|---|
-| 23 stale answers of the current state. The ten that were printed came within 0.6 s of the partition's end | A real defect: a node counted its lag only from when it learned of its backlog. It is [fixed](final-check.md), and was checked again on one machine only |
+| 23 stale answers of the current state. The ten that were printed came within 0.6 s of the partition's end | A real defect: a node counted its lag only from when it learned of its backlog. It is [mostly fixed](final-check.md), and was checked again on one machine only |
 | 293 entries that were listed after their expiry | Probably the hosts' clocks. Only the record of one node was kept. Its two such answers came 8 and 19 ms after the expiry, and its clock was about 100 ms behind the recorder's |
