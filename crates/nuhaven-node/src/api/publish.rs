@@ -138,6 +138,7 @@ impl UpdateInput {
             payload,
             first_attempt_micros,
             may_queue,
+            stated_hash: None,
         };
         Ok((request, warnings))
     }

@@ -58,6 +58,14 @@ impl Engine {
         Ok(status)
     }
 
+    /// Returns whether [`Self::publish`] would answer `request` with an earlier update. It changes nothing.
+    pub fn is_repeated(&mut self, now: Now, request: PublishRequest) -> Result<bool, PublishError> {
+        self.set_time(now);
+        let checked = self
+            .try_read(|engine| engine.run_publisher(|publisher, context| publisher.check_request(context, request)));
+        Ok(!matches!(checked??, Checked::New(_)))
+    }
+
     /// Runs the lookups of a client's request. A read error fails them, where it would otherwise block the engine until
     /// it ends. `read` may then see "not found", so it must not act on that.
     pub fn try_read<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> Result<T, PublishError> {

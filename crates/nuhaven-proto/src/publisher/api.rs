@@ -24,6 +24,9 @@ pub struct PublishRequest {
     pub first_attempt_micros: Option<u64>,
     /// Whether a recovering node accepts the update, although it cannot check its key and links yet.
     pub may_queue: bool,
+    /// If the node has derived `links` and `attributes` from its history, a hash of those that the client stated. The
+    /// request digest covers it instead, so a retry matches whatever the node would derive by then.
+    pub stated_hash: Option<[u8; 32]>,
 }
 
 impl From<Content> for PublishRequest {

@@ -36,8 +36,11 @@ impl Fingerprint {
         };
         // The holder of a stolen key can copy a digest into a message with other content.
         let bind_content = |mut digest: RequestDigest| {
-            let content = add_attributes(compute_update_digest(key_hash, payload_hash, content_type, []));
-            let hash = blake3::keyed_hash(&content, &digest);
+            let payload_digest = compute_update_digest(key_hash, payload_hash, content_type, []);
+            if digest == add_payload_check(&digest, &payload_digest) {
+                return digest;
+            }
+            let hash = blake3::keyed_hash(&add_attributes(payload_digest), &digest);
             digest[8..].copy_from_slice(&hash.as_bytes()[..8]);
             digest
         };
@@ -75,6 +78,24 @@ impl Fingerprint {
     fn matches(self, other: Self) -> bool {
         self.content == other.content || (self.request.is_some() && self.request == other.request)
     }
+}
+
+/// Returns the digest of a request with a `stated_hash`. Its second half is a check of the payload and the content type,
+/// by which a [`Fingerprint`] recognizes it and omits the derived attributes.
+pub(super) fn compute_stated_digest(
+    key_hash: KeyHash,
+    payload_hash: [u8; 32],
+    content_type: &str,
+    stated_hash: [u8; 32],
+) -> RequestDigest {
+    let payload_digest = compute_update_digest(key_hash, payload_hash, content_type, []);
+    add_payload_check(blake3::keyed_hash(&payload_digest, &stated_hash).as_bytes(), &payload_digest)
+}
+
+/// Returns the first 8 bytes of `digest`, followed by their hash under `payload_digest`.
+fn add_payload_check(digest: &[u8], payload_digest: &[u8; 32]) -> RequestDigest {
+    let check = blake3::keyed_hash(payload_digest, &digest[..8]);
+    std::array::from_fn(|index| if index < 8 { digest[index] } else { check.as_bytes()[index] })
 }
 
 /// An earlier update with the key and the content of a request.

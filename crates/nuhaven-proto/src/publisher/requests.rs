@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::api::*;
-use super::keys::SameUpdate;
+use super::keys::{SameUpdate, compute_stated_digest};
 use super::outbox::{Body, Number, Request, Update};
 use super::{Context, MAX_OUTBOX_BYTES, Publisher, URGENT_RESERVE_DIVISOR, is_recorded};
 use crate::config::MAX_OUTBOX_MESSAGES;
@@ -283,13 +283,24 @@ impl Publisher {
 
 pub(super) fn split_request(request: PublishRequest, timestamp_micros: u64) -> (Box<Request>, Bytes) {
     let PublishRequest {
-        key_hash, bare_key_hash, links, content_type, attributes, payload, first_attempt_micros, ..
+        key_hash,
+        bare_key_hash,
+        links,
+        content_type,
+        attributes,
+        payload,
+        first_attempt_micros,
+        stated_hash,
+        ..
     } = request;
     let (payload_hash, link_ids) = (blake3::hash(&payload).into(), Vec::from_iter(links.iter().map(|link| link.id)));
     let request = Request {
         key_hash,
         bare_key_hash,
-        digest: compute_request_digest(key_hash, payload_hash, &content_type, &link_ids, &attributes),
+        digest: match stated_hash {
+            Some(stated_hash) => compute_stated_digest(key_hash, payload_hash, &content_type, stated_hash),
+            None => compute_request_digest(key_hash, payload_hash, &content_type, &link_ids, &attributes),
+        },
         links,
         content_type,
         attributes,
