@@ -3,9 +3,22 @@
 import fcntl
 import os
 import tempfile
+import weakref
 from pathlib import Path
+from typing import BinaryIO
 
 from .errors import Error
+
+_LOCK_FILES: weakref.WeakSet[BinaryIO] = weakref.WeakSet()
+
+
+def _close_inherited_lock_files() -> None:
+    """A descriptor in a forked process would hold the lock after the subscriber has exited."""
+    for lock_file in _LOCK_FILES:
+        lock_file.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited_lock_files)
 
 
 class CheckpointFile:
@@ -14,6 +27,7 @@ class CheckpointFile:
     def __init__(self, path: Path) -> None:
         self._path = path.resolve()
         self._lock_file = open(f"{self._path}.lock", "ab")  # noqa: SIM115
+        _LOCK_FILES.add(self._lock_file)
         self._content: bytes | None = None
         try:
             fcntl.flock(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -49,5 +63,7 @@ class CheckpointFile:
         self._content = content
 
     def close(self) -> None:
-        """Release the lock."""
-        self._lock_file.close()
+        """Release the lock, also if a process that was just forked still has its descriptor."""
+        if not self._lock_file.closed:
+            with self._lock_file:
+                fcntl.flock(self._lock_file, fcntl.LOCK_UN)

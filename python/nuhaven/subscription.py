@@ -1,6 +1,8 @@
 """Deliveries from any of several nodes, in causal order, without a gap or a repeat."""
 
 import math
+import os
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
@@ -14,6 +16,7 @@ from . import _native
 from .checkpoint_file import CheckpointFile
 from .client import LOGGER, Client, FilePath
 from .documents import NO_FILTER, Filter, Record
+from .errors import Error
 
 SAVE_INTERVAL_SECONDS = 0.1
 WARNING_INTERVAL_SECONDS = 60
@@ -39,6 +42,8 @@ class Subscription:
         """
         clients = [clients] if isinstance(clients, Client) else clients
         self._file = None if checkpoint_file is None else CheckpointFile(Path(checkpoint_file))
+        self._process_id = os.getpid()
+        self._returned_number = 0
         self._save_time = 0.0
         self._warning_times: dict[str, float] = {}
         self._native: _native.Subscription | None = None
@@ -58,29 +63,46 @@ class Subscription:
 
         Store it in the transaction that holds the effects of those records, and each takes effect exactly once.
         """
-        checkpoint = self._get_native().encode_checkpoint(True)
+        checkpoint = self._get_native().encode_checkpoint(self._returned_number)
         return None if checkpoint is None else checkpoint.decode()
 
     def poll_record(self, timeout: float = math.inf) -> Record | None:
-        """Return the next record, or None after `timeout` seconds. The previous record then counts as handled."""
+        """Return the next record, or None if none has arrived after `timeout` seconds.
+
+        The previous record then counts as handled. After an exception, the next call continues without a loss.
+        """
         native, deadline = self._get_native(), time.monotonic() + timeout
         while True:
             wait_seconds = min(max(deadline - time.monotonic(), 0), SAVE_INTERVAL_SECONDS)
-            record, warning = native.poll_event(timedelta(seconds=wait_seconds))
+            event = native.poll_event(timedelta(seconds=wait_seconds), self._returned_number)
             now = time.monotonic()
             if self._file is not None and now >= self._save_time:
-                self._file.save_checkpoint(native.encode_checkpoint(False))
+                self._file.save_checkpoint(native.encode_checkpoint(None))
                 self._save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
-            if record is not None:
-                return RECORD_DECODER.decode(record)
+            # A signal handler may have closed the subscription.
+            self._get_native()
+            if event is None and now >= deadline:
+                return None
+            numbered_record, warning = event or (None, None)
+            if numbered_record is not None:
+                number, content = numbered_record
+                try:
+                    record = RECORD_DECODER.decode(content)
+                except msgspec.ValidationError as error:
+                    warning = native.reject_record(str(error))
+                else:
+                    # Python runs signal handlers at calls and loops, so none may follow this assignment.
+                    self._returned_number = number
+                    return record
             if warning is not None:
                 self._log_warning(warning, now)
-            if now >= deadline:
-                return None
 
     def close(self) -> None:
-        """Save `checkpoint_file` with every record returned so far, and disconnect."""
-        self._close(is_current_handled=True)
+        """Save `checkpoint_file` with every record returned so far, and disconnect.
+
+        While an exception is in flight, as in `except` or `finally`, the file omits the record that was being handled.
+        """
+        self._close(is_current_handled=sys.exception() is None)
 
     def __iter__(self) -> Iterator[Record]:
         while (record := self.poll_record()) is not None:
@@ -99,13 +121,18 @@ class Subscription:
         native, file, self._native, self._file = self._native, self._file, None, None
         if file is not None:
             try:
-                file.save_checkpoint(None if native is None else native.encode_checkpoint(is_current_handled))
+                if native is not None and self._process_id == os.getpid():
+                    file.save_checkpoint(
+                        native.encode_checkpoint(self._returned_number if is_current_handled else None)
+                    )
             finally:
                 file.close()
 
     def _get_native(self) -> _native.Subscription:
         if self._native is None:
             raise ValueError("the subscription is closed")
+        if self._process_id != os.getpid():
+            raise Error(f"the subscription belongs to process {self._process_id}; create another one after a fork")
         return self._native
 
     def _log_warning(self, warning: str, now: float) -> None:

@@ -117,9 +117,10 @@ impl Client {
         self.verifier.is_some()
     }
 
-    /// Does nothing without a trusted roster.
+    /// Does nothing without a trusted roster. Every request of this package asks for payloads.
     pub async fn verify_delivery(&self, delivery: &Delivery) -> Result<(), VerifyError> {
         let Some(verifier) = &self.verifier else { return Ok(()) };
+        delivery.payload.as_ref().ok_or(VerifyError::FieldMismatch("payload"))?;
         let mut verifier = verifier.lock().await;
         verifier.fetch_rosters(&self.http, delivery.get_origin_seq()).await?;
         verifier.verify_delivery(delivery)

@@ -1,6 +1,8 @@
 //! Runs futures for Python's threads.
 
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
 use std::{pin::pin, process, time::Duration};
 
 use pyo3::prelude::*;
@@ -18,6 +20,36 @@ pub fn block_on<T: Send>(python: Python<'_>, future: impl Future<Output = PyResu
             Ok(result) => return result,
             Err(_) => python.check_signals()?,
         }
+    }
+}
+
+/// Awaits `future` for `timeout`, and then for as long as it progresses on data that has arrived.
+///
+/// The worker thread reads each chunk of a response only on demand, so a short timeout alone can expire before that read.
+pub async fn limit_wait<T>(timeout: Duration, future: impl Future<Output = T>) -> Option<T> {
+    let mut future = pin!(future);
+    if !timeout.is_zero()
+        && let Ok(output) = tokio::time::timeout(timeout, &mut future).await
+    {
+        return Some(output);
+    }
+    let flag = Arc::new(WakeFlag(AtomicBool::new(true)));
+    let waker = Waker::from(flag.clone());
+    while flag.0.swap(false, Ordering::AcqRel) {
+        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return Some(output);
+        }
+        // This task ends once the only worker thread has run the earlier tasks and has polled the sockets.
+        _ = tokio::spawn(tokio::task::yield_now()).await;
+    }
+    None
+}
+
+struct WakeFlag(AtomicBool);
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Ordering::Release);
     }
 }
 

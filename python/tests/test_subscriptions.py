@@ -1,6 +1,7 @@
 """Checkpoints, verification and the examples."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -105,6 +106,45 @@ class SubscriptionTest(unittest.TestCase):
             with subscription, self.assertLogs("nuhaven") as logs:
                 self.assertEqual(read_texts(subscription, 3), ["b", "c", "d"])
         self.assertRegex(logs.output[0], f"{url}: record .* is not verified")
+
+    def test_node_that_sends_a_malformed_record_is_left(self) -> None:
+        node = self.nodes[0]
+        output = run_command("history", "--config", node.config_file, "--subject=order/*", "--header", "--json")
+        first, second, *_ = map(json.loads, output.splitlines())
+        without_payload = {name: value for name, value in second.items() if name != "payload"}
+        for malformed, roster_file in itertools.product(
+            [without_payload, second | {"delivered_at": "never"}], [node.roster_file, None]
+        ):
+            with serve_lines([json.dumps(first), json.dumps(malformed)]) as url:
+                mock = Client(url, "token", roster_file=roster_file)
+                with Subscription(mock, FILTER, checkpoint=self.empty_checkpoint) as subscription:
+                    self.assertEqual(read_texts(subscription, 1), ["a"])
+                    for _ in range(2):
+                        self.assertRaises(VerificationError, subscription.poll_record, 60)
+                    checkpoint = subscription.checkpoint
+                subscription = Subscription([mock, node.client], FILTER, checkpoint=checkpoint)
+                with subscription, self.assertLogs("nuhaven"):
+                    self.assertEqual(read_texts(subscription, 3), ["b", "c", "d"])
+
+    def test_poll_without_a_timeout_returns_every_record_that_has_arrived(self) -> None:
+        output = run_command("history", "--config", self.nodes[0].config_file, "--subject=order/*", "--json")
+        heartbeats = [json.dumps({"heartbeat": {"state": "ready", "lag_ms": 0}})] * 50
+        with serve_lines([line for record in output.splitlines() for line in [record, *heartbeats]]) as url:
+            subscription = Subscription(Client(url, "token"), FILTER, checkpoint=self.empty_checkpoint)
+            with subscription:
+                # The mock writes its whole response at once.
+                self.assertEqual(read_texts(subscription, 1), ["a"])
+                records = [subscription.poll_record(0) for _ in range(3)]
+        self.assertEqual([isinstance(record, Delivery) and record.text for record in records], ["b", "c", "d"])
+
+    def test_filter_that_the_node_refuses_is_not_stored(self) -> None:
+        self.checkpoint_file.write_text(self.empty_checkpoint)
+        with self.assertRaises(NodeError), self.open_subscription(0, Filter(senders=["node-000"])) as subscription:
+            subscription.poll_record(60)
+        options = ["--config", self.nodes[0].config_file, "--checkpoint", str(self.checkpoint_file)]
+        self.assertRaises(subprocess.CalledProcessError, run_command, "subscribe", "--sender=node-000", *options)
+        with self.open_subscription(0) as subscription:
+            self.assertEqual(read_texts(subscription, 1), ["a"])
 
     def run_example_subscriber(self, seq: int | None) -> str:
         """Interrupt the example once its checkpoint has `seq`, and return its output."""

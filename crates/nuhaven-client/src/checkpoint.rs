@@ -104,8 +104,15 @@ impl Checkpoint {
         self.contains(sender_id, seq) || entries.any(|entry| entry.ancestors && entry.seq > seq)
     }
 
-    /// Records the filter of the next stream. Fails if it selects messages that an earlier filter may have skipped.
+    /// Performs [`Self::check_filter`], and records the filter of a stream that a node has accepted.
     pub fn narrow_filter(&mut self, filter: &Filter) -> Result<()> {
+        self.check_filter(filter)?;
+        self.filter.clone_from(filter);
+        Ok(())
+    }
+
+    /// Fails if `filter` selects messages that an earlier filter may have skipped.
+    pub fn check_filter(&self, filter: &Filter) -> Result<()> {
         if !self.filter.contains(filter) {
             let (old, new) = (serde_json::to_string(&self.filter)?, serde_json::to_string(filter)?);
             return Err(Error::InvalidArgument(format!(
@@ -113,7 +120,6 @@ impl Checkpoint {
                  them; start a new checkpoint to get those, or remove its \"filter\" field to continue without them"
             )));
         }
-        self.filter.clone_from(filter);
         Ok(())
     }
 

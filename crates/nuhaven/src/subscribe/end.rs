@@ -45,16 +45,20 @@ impl Remainder {
         {
             return true;
         }
+        let filter = &options.filter;
         let options = StreamOptions {
             follow: false,
             payload: false,
             limit: Some(1),
             ancestors: true,
-            filter: options.filter.clone(),
+            filter: filter.clone(),
             ..StreamOptions::default()
         };
         let start = Start::Checkpoint(checkpoint.clone());
         let Ok(mut stream) = self.end.client.stream_deliveries(&start, options).await else { return true };
+        if checkpoint.narrow_filter(filter).is_err() {
+            return true;
+        }
         while let Ok(Some(line)) = stream.next_event().await {
             if let Some((sender_id, seqs)) = line.get_seq_range() {
                 self.forked_record =

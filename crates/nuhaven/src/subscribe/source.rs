@@ -94,9 +94,7 @@ impl Source {
             }
             (None, None) => Checkpoint::default(),
         };
-        if checkpoint != Checkpoint::default() {
-            checkpoint.narrow_filter(&options.filter)?;
-        }
+        checkpoint.check_filter(&options.filter)?;
         let end = match &counted_log {
             _ if follow => None,
             Some(log) => Some(log.get_end()),
