@@ -41,7 +41,7 @@ pub fn check_config(config: &Config) -> Result<CheckReport> {
     let parent = config.data_directory.parent().filter(|parent| parent.exists());
     let parent_error = parent.and_then(|parent| check_write_access(parent).err());
     warnings.extend(parent_error.map(|error| format!("{error:#}; the node keeps a copy of the latest roster there")));
-    let SizeLimit { max_size_mib, warning } = SizeLimit::measure(config)?;
+    let SizeLimit { max_size_mib, warning, .. } = SizeLimit::measure(config)?;
     warnings.extend(warning);
     let rosters = RosterHistory::new(read_roster(&config.roster_file)?, &[])?;
     RosterBackup::new(&config.data_directory).select_latest(rosters.current().clone())?.check_wire_version()?;

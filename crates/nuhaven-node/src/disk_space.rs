@@ -9,12 +9,15 @@ use anyhow::{Context, Result};
 
 use crate::Config;
 use crate::api::run_blocking;
+use crate::atomic_file::replace_file;
 use crate::driver::Handle;
 use crate::files::find_nearest_entry;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Free space is low below the size limit divided by this. That is 80 s of the default budget at the default limit.
 const LOW_SPACE_DIVISOR: u64 = 20;
+/// Follows the MiB of [`SizeLimit::min_default_mib`] in the name of an empty file, which a full disk can still create.
+const MARKER_FILE_SUFFIX: &str = ".size-limit";
 
 /// The limit that a node applies.
 #[derive(Debug, PartialEq)]
@@ -22,21 +25,43 @@ pub struct SizeLimit {
     pub max_size_mib: u64,
     /// Set if the configuration states a limit that exceeds the disk.
     pub warning: Option<String>,
+    /// The default of the next start is at least this. Otherwise another program that fills the disk would make a restart
+    /// prune the history.
+    min_default_mib: u64,
+}
+
+struct DiskSpace {
+    available_bytes: u64,
+    capacity_bytes: u64,
 }
 
 impl SizeLimit {
     pub fn measure(config: &Config) -> Result<Self> {
         let entries = fs::read_dir(&config.data_directory).into_iter().flatten().flatten();
         let used_bytes = entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum();
-        Ok(Self::compute(config, used_bytes, measure_available_bytes(&find_nearest_entry(&config.data_directory)?)?))
+        let previous_mib = iter_markers(&config.data_directory).map(|(size_mib, _)| size_mib).max();
+        Ok(Self::compute(
+            config,
+            used_bytes,
+            measure_space(&find_nearest_entry(&config.data_directory)?)?,
+            previous_mib,
+        ))
     }
 
-    fn compute(config: &Config, used_bytes: u64, available_bytes: u64) -> Self {
-        let (max_size_mib, space_mib) = (config.retention.get_max_bytes() >> 20, (used_bytes + available_bytes) >> 20);
+    fn compute(config: &Config, used_bytes: u64, disk: DiskSpace, previous_mib: Option<u64>) -> Self {
+        let (max_size_mib, space_mib) =
+            (config.retention.get_max_bytes() >> 20, (used_bytes + disk.available_bytes) >> 20);
+        let (fitting_mib, used_mib) = (space_mib * 3 / 4, used_bytes.div_ceil(1 << 20));
+        // Releases up to 0.9.0 write no marker. A directory above the fitting size shows that their limit was higher.
+        let previous_mib = previous_mib.unwrap_or(if used_mib > fitting_mib { u64::MAX } else { 0 });
+        let kept_mib = previous_mib.min((disk.capacity_bytes >> 20) * 3 / 4);
+        let min_default_mib = fitting_mib.max(kept_mib).clamp(1, max_size_mib);
         if config.retention.max_size_mib == 0 {
-            // Another program that fills the disk must not make a restart prune the log.
-            let fitting_mib = (space_mib * 3 / 4).max(used_bytes.div_ceil(1 << 20));
-            return Self { max_size_mib: fitting_mib.clamp(1, max_size_mib), warning: None };
+            return Self {
+                max_size_mib: used_mib.clamp(min_default_mib, max_size_mib),
+                warning: None,
+                min_default_mib,
+            };
         }
         let warning = (max_size_mib > space_mib).then(|| {
             format!(
@@ -45,8 +70,25 @@ impl SizeLimit {
                 config.data_directory
             )
         });
-        Self { max_size_mib, warning }
+        Self { max_size_mib, warning, min_default_mib }
     }
+
+    /// Replaces the marker in `data_directory`, which this process must have locked.
+    pub fn write_marker(&self, data_directory: &Path) -> Result<()> {
+        let path = data_directory.join(format!("{}{MARKER_FILE_SUFFIX}", self.min_default_mib));
+        if !path.try_exists()? {
+            replace_file(&path, b"")?;
+        }
+        let mut outdated = iter_markers(data_directory).filter(|(_, other)| *other != path);
+        outdated.try_for_each(|(_, other)| fs::remove_file(&other).with_context(|| format!("cannot remove {other:?}")))
+    }
+}
+
+/// Yields the size in MiB and the path of each marker. A crash can leave two.
+fn iter_markers(data_directory: &Path) -> impl Iterator<Item = (u64, PathBuf)> {
+    fs::read_dir(data_directory).into_iter().flatten().flatten().filter_map(|entry| {
+        Some((entry.file_name().to_str()?.strip_suffix(MARKER_FILE_SUFFIX)?.parse().ok()?, entry.path()))
+    })
 }
 
 pub struct DiskMonitor {
@@ -58,7 +100,7 @@ pub struct DiskMonitor {
 impl DiskMonitor {
     pub fn new(config: &Config) -> Result<Arc<Self>> {
         let directory = find_nearest_entry(&config.data_directory)?;
-        let available_bytes = measure_available_bytes(&directory)?.into();
+        let available_bytes = measure_space(&directory)?.available_bytes.into();
         Ok(Arc::new(Self { directory, max_bytes: config.retention.get_max_bytes(), available_bytes }))
     }
 
@@ -80,47 +122,72 @@ impl DiskMonitor {
             tokio::time::sleep(POLL_INTERVAL).await;
             let directory = self.directory.clone();
             // The log reports a disk that fails.
-            if let Ok(available_bytes) = run_blocking(move || measure_available_bytes(&directory)).await {
-                self.available_bytes.store(available_bytes, Relaxed);
+            if let Ok(disk) = run_blocking(move || measure_space(&directory)).await {
+                self.available_bytes.store(disk.available_bytes, Relaxed);
             }
         }
     }
 }
 
-fn measure_available_bytes(path: &Path) -> Result<u64> {
+fn measure_space(path: &Path) -> Result<DiskSpace> {
     let statistics = rustix::fs::statvfs(path).with_context(|| format!("cannot measure the free space of {path:?}"))?;
     // A file system without a size, such as ramfs, reports no blocks.
-    Ok(if statistics.f_blocks == 0 { u64::MAX >> 2 } else { statistics.f_bavail * statistics.f_frsize })
+    let to_bytes =
+        |block_count| if statistics.f_blocks == 0 { u64::MAX >> 2 } else { block_count * statistics.f_frsize };
+    Ok(DiskSpace { available_bytes: to_bytes(statistics.f_bavail), capacity_bytes: to_bytes(statistics.f_blocks) })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn compute_limit(max_size_mib: u64, used_mib: u64, available_mib: u64) -> (u64, bool) {
+    const CAPACITY_MIB: u64 = 100_000;
+
+    fn compute_limit(max_size_mib: u64, used_mib: u64, available_mib: u64, previous_mib: Option<u64>) -> SizeLimit {
         let mut config = Config::default();
         config.retention.max_size_mib = max_size_mib;
-        let limit = SizeLimit::compute(&config, used_mib << 20, available_mib << 20);
-        (limit.max_size_mib, limit.warning.is_some())
+        let disk = DiskSpace { available_bytes: available_mib << 20, capacity_bytes: CAPACITY_MIB << 20 };
+        SizeLimit::compute(&config, used_mib << 20, disk, previous_mib)
     }
 
     #[test]
     fn default_limit_fits_the_disk_and_does_not_change_as_the_log_grows() {
-        assert_eq!(compute_limit(0, 0, 100_000), (20_480, false));
-        for used_mib in [0, 3000, 6000] {
-            assert_eq!(compute_limit(0, used_mib, 8000 - used_mib), (6000, false));
+        assert_eq!(compute_limit(0, 0, CAPACITY_MIB, None).max_size_mib, 20_480);
+        assert_eq!(compute_limit(0, 0, 0, None).max_size_mib, 1);
+        for (used_mib, previous_mib) in [(0, None), (3000, Some(6000)), (6000, Some(6000)), (6000, None)] {
+            let expected = SizeLimit { max_size_mib: 6000, warning: None, min_default_mib: 6000 };
+            assert_eq!(compute_limit(0, used_mib, 8000 - used_mib, previous_mib), expected);
         }
     }
 
     #[test]
-    fn default_limit_keeps_the_log_on_a_disk_that_another_program_has_filled() {
-        assert_eq!(compute_limit(0, 5000, 0), (5000, false));
-        assert_eq!(compute_limit(0, 0, 0), (1, false));
+    fn default_limit_does_not_fall_when_another_program_fills_the_disk() {
+        for (used_mib, available_mib) in [(45, 0), (45, 16), (5000, 0), (5000, 2000)] {
+            assert_eq!(compute_limit(0, used_mib, available_mib, Some(6000)).max_size_mib, 6000);
+        }
+        assert_eq!(compute_limit(0, 45, 0, None).max_size_mib, 20_480);
+    }
+
+    #[test]
+    fn default_limit_falls_on_a_smaller_disk() {
+        let disk = DiskSpace { available_bytes: 7000 << 20, capacity_bytes: 8000 << 20 };
+        assert_eq!(SizeLimit::compute(&Config::default(), 1000 << 20, disk, Some(20_480)).max_size_mib, 6000);
     }
 
     #[test]
     fn stated_limit_applies_and_gets_a_warning_if_it_exceeds_the_disk() {
-        assert_eq!(compute_limit(7500, 7000, 1000), (7500, false));
-        assert_eq!(compute_limit(20_480, 7000, 1000), (20_480, true));
+        let expected = SizeLimit { max_size_mib: 7500, warning: None, min_default_mib: 6000 };
+        assert_eq!(compute_limit(7500, 5000, 3000, None), expected);
+        let limit = compute_limit(20_480, 5000, 3000, Some(6000));
+        assert_eq!((limit.max_size_mib, limit.warning.is_some(), limit.min_default_mib), (20_480, true, 6000));
+    }
+
+    #[test]
+    fn marker_replaces_the_previous_one() {
+        let directory = tempfile::tempdir().unwrap();
+        for max_size_mib in [500, 100, 100] {
+            compute_limit(max_size_mib, 0, 8000, None).write_marker(directory.path()).unwrap();
+            assert_eq!(Vec::from_iter(iter_markers(directory.path()).map(|(size_mib, _)| size_mib)), [max_size_mib]);
+        }
     }
 }

@@ -89,7 +89,8 @@ pub fn run_until(
     let hangup = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     config.validate()?;
     let stated_config = config.clone();
-    let config = &apply_size_limit(config.clone())?;
+    let size_limit = SizeLimit::measure(config)?;
+    let config = &apply_size_limit(config.clone(), &size_limit);
     let key = read_key(&config.key_file)?;
     let configured_roster = read_roster(&config.roster_file)?;
     check_token_marker(config)?;
@@ -130,6 +131,10 @@ pub fn run_until(
     };
     let mut engine = Engine::new(clock.now(), setup)?;
     claim_data_directory(&config.data_directory, engine.member_id())?;
+    if let Err(error) = size_limit.write_marker(&config.data_directory) {
+        // A node with a full disk still serves reads.
+        tracing::warn!("cannot record the size limit: {error:#}");
+    }
     let import = Import::start(&config.data_directory, log_state, &mut engine)?;
     let member_id = engine.member_id();
     let state_service = StateService::new(&reader, &mut engine, clock);
@@ -183,9 +188,8 @@ pub fn run_until(
     result
 }
 
-fn apply_size_limit(mut config: Config) -> Result<Config> {
-    let SizeLimit { max_size_mib, warning } = SizeLimit::measure(&config)?;
-    warning.inspect(|warning| tracing::warn!("{warning}"));
-    config.retention.max_size_mib = max_size_mib;
-    Ok(config)
+fn apply_size_limit(mut config: Config, size_limit: &SizeLimit) -> Config {
+    size_limit.warning.iter().for_each(|warning| tracing::warn!("{warning}"));
+    config.retention.max_size_mib = size_limit.max_size_mib;
+    config
 }
