@@ -71,6 +71,29 @@ fn stalled_follower_holds_at_most_the_working_space_and_the_free_disk() {
     }
 }
 
+/// Undelivered messages fill the size limit, and another program takes all but a little of the remaining disk.
+#[test]
+fn follower_at_the_end_of_the_log_misses_no_entry_on_an_almost_full_disk() {
+    let disk = MemoryFileSystem::default();
+    let mut store = open_store(&disk, 1);
+    store.advance_minutes(2).unwrap();
+    let backlog = create_backlog(1, 2);
+    backlog.chunks(10).for_each(|open| store.commit_records(&Vec::from_iter(open.iter().map(Record::Message))));
+    disk.set_capacity(Some(disk.get_used_bytes() + MAX_BYTES / 8));
+    let mut cursor = store.reader.get_end_cursor();
+    let follower = store.reader.register_follower(cursor);
+    for messages in create_chain(0, 0..200, PAYLOAD_SIZE).chunks(20) {
+        deliver_in_one_batch(&mut store, messages);
+        for expected in messages.chunks(10) {
+            let entries =
+                store.reader.read_entries(cursor, ReadOptions { max_count: 10, ..Default::default() }).unwrap();
+            assert!(expected.iter().map(|message| message.header().id()).eq(list_ids(&entries)));
+            cursor = entries.last().unwrap().cursor;
+        }
+        follower.advance(cursor);
+    }
+}
+
 #[test]
 fn dropped_follower_holds_nothing() {
     let disk = MemoryFileSystem::default();
