@@ -73,6 +73,7 @@ pub async fn get_outbox_entry(
         (status = 204, description = "The update is never sent"),
         (status = 404, description = "Unknown"),
         (status = 409, description = "The update is signed, and peers may hold it"),
+        (status = 500, description = "Storage failed during the deletion, which may have taken effect"),
         (status = 503, description = "Not held while recovering, or storage has failed"),
     ),
 )]
@@ -83,7 +84,11 @@ pub async fn delete_outbox_entry(State(api): State<Arc<Api>>, PathId(id): PathId
         if let Some((deletion, batch)) =
             api.handle.call(move |event_loop| event_loop.engine().delete_update(outbox_id)).await?
         {
-            wait_until_durable(&api.handle, batch).await?;
+            wait_until_durable(&api.handle, batch).await.map_err(|ApiError(problem)| {
+                let detail =
+                    format!("the deletion may have taken effect; repeat it after a restart: {}", problem.detail);
+                ApiError::new(500, "outcome_unknown", detail)
+            })?;
             return Ok(match deletion {
                 Deletion::NeverSent => StatusCode::NO_CONTENT,
                 Deletion::OutcomeUnknown => StatusCode::ACCEPTED,

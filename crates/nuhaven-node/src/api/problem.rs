@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use nuhaven_client::types::Problem;
-use nuhaven_proto::engine::{FailureCause, PublishError};
+use nuhaven_proto::engine::{Deletion, FailureCause, PublishError};
 use nuhaven_proto::message::MessageError;
 use nuhaven_proto::roster::RosterError;
 use nuhaven_store::ReadError;
@@ -110,7 +110,10 @@ impl From<PublishError> for ApiError {
             PublishError::UnknownLink(_) => Self::new(422, "unknown_link", error),
             PublishError::StateFull { .. } => Self::new(422, "state_full", error),
             PublishError::KeyReused(_) => Self::new(422, "key_reused", error),
-            PublishError::OutcomeUnknown { .. } => Self::from_unknown_outcome(error),
+            PublishError::Deleted(Deletion::NeverSent) => Self::new(409, "deleted", error),
+            PublishError::OutcomeUnknown { .. } | PublishError::Deleted(Deletion::OutcomeUnknown) => {
+                Self::from_unknown_outcome(error)
+            }
             PublishError::Unreadable(_) => Self::new(503, "damaged", error),
             PublishError::QuotaExceeded { retry_after, .. } => {
                 Self::new(429, "quota_exceeded", error).with_retry_after(retry_after)

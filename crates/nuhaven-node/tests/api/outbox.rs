@@ -142,6 +142,32 @@ fn update_that_cannot_be_sent_says_so_and_blocks_no_other() {
 }
 
 #[test]
+fn retry_of_a_deleted_update_is_refused_also_after_a_restart() {
+    let mut network = start_recovering_node();
+    let retry_query = format!("first_attempt={}", Timestamp::now());
+    let node = &network.nodes[0];
+    let early_id = queue_update(node, "deleted before the fence");
+    create_delete_request(node, &early_id).expect_status(202);
+    let link_query = format!("link={UNKNOWN_ID}");
+    let reply: Receipt = create_request(node, "reply", &link_query).expect_json(202);
+    network.start_stopped_nodes();
+    assert_eq!(wait_for_outcome(&network.nodes[0], &reply.id).unwrap(), "unknown_link");
+    create_delete_request(&network.nodes[0], &reply.id).expect_status(204);
+    for _ in 0..2 {
+        let node = &network.nodes[0];
+        create_request(node, "deleted before the fence", &retry_query).expect_problem(500, "outcome_unknown");
+        create_request(node, "reply", &format!("{link_query}&{retry_query}")).expect_problem(409, "deleted");
+        network.nodes[0].stop();
+        network.start_stopped_nodes();
+    }
+    let node = &network.nodes[0];
+    let saved = publish_text(node, "deleted before the fence");
+    assert_eq!(create_request(node, "deleted before the fence", &retry_query).expect_json::<Receipt>(201), saved);
+    create_request(node, "reply", &retry_query).expect_status(201);
+    assert_eq!(read_sent_texts(&mut network), ["deleted before the fence", "reply"]);
+}
+
+#[test]
 fn pending_update_is_listed_read_and_cited() {
     let mut network = Network::start(2, |_| {});
     network.nodes[1].stop();

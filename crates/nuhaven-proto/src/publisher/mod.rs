@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `requests`, `keys` | Accept an update, or find the one that a retry repeats |
+//! | `deletion` | Deletes an update, and refuses its retries |
 //! | `outbox`, `state` | What the log keeps |
 //! | `phases` | The state machine: when it fences, and when it signs |
 //! | `adoption` | Makes the outbox continue from the result of a fence |
@@ -14,6 +15,7 @@
 mod adoption;
 pub mod api;
 mod base;
+mod deletion;
 mod flight;
 mod keys;
 mod legacy;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::api::*;
+use super::deletion::check_tombstone;
 use super::keys::{SameUpdate, compute_stated_digest};
 use super::outbox::{Body, Number, Request, Update};
 use super::{Context, MAX_OUTBOX_BYTES, Publisher, URGENT_RESERVE_DIVISOR, is_recorded};
@@ -77,6 +78,7 @@ impl Publisher {
                 Checked::Repeated(status)
             }
             (None, _) => {
+                check_tombstone(context.log, &request)?;
                 let (urgent_count, urgent_bytes) = self.outbox.get_urgent_size();
                 let uses_reserve = request.is_urgent()
                     && urgent_count < MAX_OUTBOX_MESSAGES / URGENT_RESERVE_DIVISOR
@@ -200,7 +202,7 @@ impl Publisher {
     }
 
     /// Finds an update by its message id, or the latest one with an outbox id.
-    fn find_in_outbox(&self, id: MessageId) -> Option<Number> {
+    pub(super) fn find_in_outbox(&self, id: MessageId) -> Option<Number> {
         let Some(outbox_id) = OutboxId::parse(id) else { return self.outbox.find_by_id(id) };
         let matching =
             self.outbox.iter_by_key(outbox_id.key_hash).filter(|(_, update)| update.outbox_id().matches(outbox_id));
@@ -260,24 +262,6 @@ impl Publisher {
             attributes,
             payload_size: update.payload_size(),
         }
-    }
-
-    /// Removes a queued or failed update. Returns the batch that makes that durable too.
-    pub fn delete_update(&mut self, log: &mut Log, outbox_id: OutboxId) -> Option<(Deletion, u64)> {
-        let number = self.find_in_outbox(outbox_id.to_id())?;
-        let update = self.outbox.get(number);
-        // Without a client's key, a request of this process has had no earlier attempt.
-        let is_first_attempt = |request: &Request| update.accepted_at.is_some() && request.bare_key_hash.is_none();
-        let was_never_sent = match update.state() {
-            UpdateState::Pending | UpdateState::Saved => return None,
-            UpdateState::Queued => self.tip.is_some() || update.request().is_some_and(is_first_attempt),
-            UpdateState::Failed(FailureCause::UnknownOutcome | FailureCause::Overtaken | FailureCause::Damaged) => {
-                false
-            }
-            UpdateState::Failed(_) => update.reference().is_none() && self.tip.is_some(),
-        };
-        self.outbox.remove(log, number);
-        Some((if was_never_sent { Deletion::NeverSent } else { Deletion::OutcomeUnknown }, log.request_sync()))
     }
 }
 
