@@ -16,8 +16,6 @@ const TICK_MICROS: u64 = 10;
 pub const MAX_TIME: Duration = Duration::from_micros(u32::MAX as u64 * TICK_MICROS);
 const INDEX_BITS: u32 = 18;
 const INCARNATION_BITS: u32 = 32;
-/// Even incarnations from this one on hold carriers.
-const MIN_TERM: u32 = 1 << 31;
 
 #[derive(Debug, Default)]
 pub struct History {
@@ -302,13 +300,6 @@ impl Gap {
     pub fn contains(&self, message: &Message) -> bool {
         message.sender == self.sender && (self.first_seq..=self.last_seq).contains(&message.origin_seq)
     }
-
-    /// Also true for every earlier update of the sender if the range holds carriers.
-    pub fn may_contain(&self, message: &Message) -> bool {
-        let incarnation = self.last_seq.incarnation();
-        let has_carriers = incarnation >= MIN_TERM && incarnation.is_multiple_of(2);
-        self.contains(message) || (has_carriers && message.sender == self.sender && message.origin_seq < self.last_seq)
-    }
 }
 
 impl Log {
@@ -324,13 +315,12 @@ impl Log {
         self.gaps.push(Gap { at, position: self.deliveries.len(), sender, first_seq, last_seq });
     }
 
-    /// Returns, for each message of `catalog`, when this log first delivered it or reported a gap that may contain it.
+    /// Returns, for each message of `catalog`, when this log first delivered it or reported a gap that contains it.
     pub fn list_receipt_times(&self, catalog: &Catalog) -> Vec<Duration> {
         let mut gaps_by_sender = HashMap::<_, Vec<_>>::new();
         self.gaps.iter().for_each(|gap| gaps_by_sender.entry(gap.sender).or_default().push(gap));
-        let find_gap_time = |message: &Message| {
-            Some(gaps_by_sender.get(&message.sender)?.iter().find(|gap| gap.may_contain(message))?.at)
-        };
+        let find_gap_time =
+            |message: &Message| Some(gaps_by_sender.get(&message.sender)?.iter().find(|gap| gap.contains(message))?.at);
         let mut times = Vec::from_iter(catalog.messages.iter().map(|item| find_gap_time(item).unwrap_or(crate::NEVER)));
         for delivery in &self.deliveries {
             let time = &mut times[delivery.message as usize];

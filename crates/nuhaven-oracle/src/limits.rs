@@ -1,4 +1,4 @@
-//! The four limits of docs/promises.md, as preconditions on a schedule.
+//! The three limits of docs/promises.md, as preconditions on a schedule.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -32,8 +32,8 @@ pub struct SenderLimits {
     pub is_untrusted: bool,
     /// Limit 3, together with a steep step, a new key or pruning.
     pub may_reuse_origin_seq: bool,
-    /// Limit 4: a gap may cover a carrier of this sender, which has a later chain.
-    pub may_be_late_after_gap: bool,
+    /// It may get a gap over its own carriers, and then renumbers what they may have held.
+    pub may_skip_own_carriers: bool,
     /// It lacks an honest quorum for [`STALL_TIMEOUT`], while Byzantine members may claim to vote.
     pub may_stall: bool,
     /// The schedule erases, restores, clones or damages the data directory.
@@ -83,7 +83,7 @@ impl Limits {
             sender.may_reuse_origin_seq =
                 sender.is_untrusted && (has_steep_step || schedule.is_pruning || sender.loses_key);
             // Only a step or a disk loss makes a sender carry.
-            sender.may_be_late_after_gap = schedule.is_pruning && (rosters.len() > 1 || sender.loses_data);
+            sender.may_skip_own_carriers = schedule.is_pruning && (rosters.len() > 1 || sender.loses_data);
         }
 
         let mut stranding_periods = Vec::new();
@@ -132,7 +132,6 @@ impl Limits {
             honest().any(|(sender, _)| sender.may_fork),
             self.may_lose_updates(),
             honest().any(|(sender, _)| sender.is_untrusted),
-            honest().any(|(sender, _)| sender.may_be_late_after_gap),
         ];
         (1..).zip(is_exceeded).filter_map(|(number, is_exceeded)| is_exceeded.then_some(number)).collect()
     }
@@ -152,7 +151,7 @@ impl Limits {
         let first_version =
             seq.roster_version().checked_sub(1).and_then(|index| self.first_overlapping_versions.get(index));
         // A sender also renumbers what a gap over its own carriers may contain, and everything after a stall.
-        let has_cause = |sender: &SenderLimits| sender.is_untrusted || sender.may_be_late_after_gap || sender.may_stall;
+        let has_cause = |sender: &SenderLimits| sender.is_untrusted || sender.may_skip_own_carriers || sender.may_stall;
         first_version.is_some_and(|version| message.origin_seq.roster_version() < *version)
             || self.has_upgrade
             || self.senders.get(message.sender).is_none_or(has_cause)

@@ -271,17 +271,19 @@ fn dependencies_precede_their_message() {
 }
 
 #[test]
-fn gap_over_a_carrier_covers_only_its_original_and_only_at_a_subscriber() {
+fn gap_over_a_carrier_covers_no_update() {
     let mut fixture = Fixture::new();
     let (seq, carried_id) = (Seq::new(2, 1 << 31, 0), Some(fixture.messages[FIRST].id));
     let carrier = SignedMessage { at: to_time(50), seq, id: Id([7; 32]), update: None, carried_id };
     fixture.nodes[0].signed_messages.push(carrier);
     fixture.add_gap();
-    (fixture.skipped_seq, fixture.streams) = (Some(seq), vec![(0, vec![REPLY, SECOND], StreamOutcome::Interrupted)]);
+    fixture.skipped_seq = Some(fixture.messages[FIRST].origin_seq);
+    fixture.streams = vec![(0, vec![REPLY, SECOND], StreamOutcome::Interrupted)];
+    fixture.retain_from(0, REPLY);
     fixture.assert_mutation(&[], |_| {});
-    fixture.assert_mutation(&[CausalOrder], |run| run.skipped_seq = Some(Seq::new(2, 1 << 31, 1)));
-    fixture.assert_mutation(&[CausalOrder], |run| run.nodes[0].signed_messages[0].carried_id = Some(Id([8; 32])));
-    fixture.assert_mutation(&[CausalOrder], |run| run.logs[READER][FIRST].1 = Line::Gap(sign_message(7, 0, seq, None)));
+    fixture.assert_mutation(&[CausalOrder, Checkpoints], |run| run.skipped_seq = Some(seq));
+    let carrier_gap = Line::Gap(sign_message(7, 0, seq, None));
+    fixture.assert_mutation(&[CausalOrder, Totality], |run| run.logs[READER][FIRST].1 = carrier_gap.clone());
 }
 
 #[test]
@@ -516,14 +518,14 @@ fn long_run_permits_a_fork_only_outside_limit_2() {
 }
 
 #[test]
-fn record_is_late_only_below_a_gap_over_carriers() {
+fn no_gap_permits_a_late_record() {
     let mut fixture = Fixture::new();
     fixture.add_gap();
     fixture.revoke_members(60_000, &[]);
     fixture.get_record(READER, SECOND).1.is_late = true;
     fixture.assert_mutation(&[NoReordering], |_| {});
     let carrier = sign_message(7, 0, Seq::new(2, 1 << 31, 0), None);
-    fixture.assert_mutation(&[], |run| run.logs[READER].insert(1, (29_000, Line::Gap(carrier))));
+    fixture.assert_mutation(&[NoReordering], |run| run.logs[READER].insert(1, (29_000, Line::Gap(carrier))));
 }
 
 #[test]

@@ -167,6 +167,23 @@ impl RecordedUpdates {
         chains.get(search_chains(chains, slot).ok()?)
     }
 
+    /// Returns the original before the chain of `slot`. Where a gap hides that, it is the end of the preceding chain, as
+    /// in every history without a fork.
+    pub fn find_chain_prior(&self, slot: Slot) -> Option<Slot> {
+        let chains = self.get_chains(slot.sender);
+        let index = search_chains(chains, slot).ok()?;
+        match chains[index].first_prior {
+            FirstPrior::Unknown => Some(chains[index.checked_sub(1)?].last),
+            FirstPrior::Absent => None,
+            FirstPrior::Update(seq) => Some(Slot { seq, ..slot }),
+        }
+    }
+
+    /// Returns the gap from the end of the chain of `last` to that original, unless it is recorded.
+    pub fn find_update_gap(&self, last: Slot) -> Option<Gap> {
+        (!self.is_below_end(last)).then(|| Gap { first_index: self.get_end(last), last, last_id: None })
+    }
+
     /// Returns one more than the highest recorded index in the chain of `slot`.
     pub fn get_end(&self, slot: Slot) -> u32 {
         self.get_chain(slot).map_or(0, |chain| chain.last.end())

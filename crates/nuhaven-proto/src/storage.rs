@@ -71,6 +71,10 @@ pub trait Storage: Send {
     /// Returns the end of the last gap in the incarnation of `slot`, even if that gap is pruned, or 0. It reads no file.
     fn get_gap_floor(&mut self, slot: Slot) -> u32;
 
+    /// Returns the last carrier in the chain of `slot` that is delivered or ends a [`Record::CarrierGap`], and its original.
+    /// It outlasts pruning, omits deliveries that are not durable, and reads no file.
+    fn get_last_carrier(&mut self, slot: Slot) -> Option<(Slot, Slot)>;
+
     /// Lists the pruned indexes in the incarnation of `slot`, which may be none, and then its retained gaps in ascending
     /// order. It reads no file.
     fn list_dropped_indexes(&mut self, slot: Slot) -> Vec<std::ops::Range<u32>>;
@@ -206,6 +210,8 @@ pub enum Record<'a> {
     Delivery(&'a Header, &'a DeliveryNotes),
     /// Skips history that no peer retains and closes the slots in it. Readers see only the part that is not recorded.
     Gap(Gap),
+    /// A gap over carriers, and the original in its last one. Each skipped update is in an earlier [`Record::UpdateGap`].
+    CarrierGap(Gap, Slot),
     /// Skips updates, and closes no slot. See [`RecordedUpdates::record_update_gap`].
     UpdateGap(Gap),
     /// See [`RecordedUpdates::raise_echo_floor`].

@@ -199,6 +199,10 @@ impl Storage for NullStorage {
     fn list_dropped_indexes(&mut self, _: Slot) -> Vec<std::ops::Range<u32>> {
         Vec::new()
     }
+    fn get_last_carrier(&mut self, _slot: Slot) -> Option<(Slot, Slot)> {
+        None
+    }
+
     fn get_gap_floor(&mut self, _: Slot) -> u32 {
         0
     }

@@ -77,8 +77,8 @@ impl Reader {
         self.shared.state.read().log.recorded.get_chains(sender).to_vec()
     }
 
-    /// Returns the slot of the original in a delivered carrier, also if that is a repeat. `None` if the carrier is in a gap,
-    /// or is pruned and not the last delivered one of its chain.
+    /// Returns the slot of the original in a delivered carrier, also if that is a repeat. `None` if the carrier is pruned or
+    /// in a gap, unless it is the last of its chain whose original is known.
     pub fn find_origin(&self, carrier: Slot) -> Result<Option<Slot>, ReadError> {
         let last = self.shared.state.read().log.last_carriers.get(&carrier.chain()).copied();
         Ok(match last {

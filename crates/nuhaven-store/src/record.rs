@@ -43,7 +43,7 @@ pub enum LogRecord {
     Message(#[serde(with = "packed_reference")] MessageRef, Location),
     Discard(#[serde(with = "packed_reference")] MessageRef),
     Votes(#[serde(with = "packed_reference")] MessageRef, Votes),
-    /// A gap, or a delivery of log format 1.
+    /// A gap, with the original in its last carrier if that is known, or a delivery of log format 1 with its `prev`.
     Entry(StoredEntry, Option<Slot>),
     Permanent(PermanentRecord),
     /// The cursor tag of the entries that follow.

@@ -39,7 +39,7 @@ pub struct Checkpoint {
     pub recorded: RecordedUpdates,
     /// Of the originals that carriers have recorded.
     pub carried_floors: Floors,
-    /// The last delivered carrier of each chain and its original, by [`Slot::chain`].
+    /// The last carrier of each chain whose original is known, and that original, by [`Slot::chain`].
     pub last_carriers: BTreeMap<Slot, (Slot, Slot)>,
     /// No entry from this position on has an original of message format 1.
     pub format_1_end: u64,
@@ -460,14 +460,16 @@ impl State {
         }
     }
 
-    fn apply_entry(&mut self, entry: StoredEntry, prev: Option<Slot>, fields: UpdateFields, header_terms: &[Term]) {
+    /// `slot` is that of [`LogRecord::Entry`].
+    fn apply_entry(&mut self, entry: StoredEntry, slot: Option<Slot>, fields: UpdateFields, header_terms: &[Term]) {
         match entry {
-            StoredEntry::Delivery(ref delivery) => self.apply_delivery(delivery, prev, fields),
+            StoredEntry::Delivery(ref delivery) => self.apply_delivery(delivery, slot, fields),
             StoredEntry::Gap(gap, _) => {
                 self.log.gap_floors.extend([gap.last]);
                 self.log.open_versions.close_slots(self.log.frontier.get_next_index(gap.last), gap.last);
                 self.log.frontier.advance(gap.last, gap.last_id, None);
                 self.log.recorded.record_gap(gap);
+                self.log.last_carriers.extend(slot.map(|last_origin| (gap.last.chain(), (gap.last, last_origin))));
             }
             StoredEntry::UpdateGap(gap) => self.log.recorded.record_update_gap(gap),
         }

@@ -77,7 +77,8 @@ struct Overlay {
     saved_keys: HashMap<(KeyHash, bool), (u64, SavedKey)>,
     /// `None` for a removed blob.
     blobs: HashMap<EntryKey, (u64, Option<Bytes>)>,
-    gaps: Vec<(u64, Gap)>,
+    /// Each with the original of [`Record::CarrierGap`].
+    gaps: Vec<(u64, Gap, Option<Slot>)>,
     update_gaps: Vec<(u64, Gap)>,
 }
 
@@ -118,7 +119,7 @@ impl Writer {
                 !ids.is_empty()
             });
             self.overlay.keys.shrink_to(self.overlay.deliveries.capacity());
-            self.overlay.gaps.retain(|(batch, _)| *batch > durable_batch);
+            self.overlay.gaps.retain(|(batch, ..)| *batch > durable_batch);
             self.overlay.update_gaps.retain(|(batch, _)| *batch > durable_batch);
         }
     }
@@ -226,8 +227,15 @@ impl Writer {
         pending.filter(|last| last.chain() == slot.chain()).map(Slot::end).fold(durable_end, u32::max)
     }
 
+    fn insert_gap(&mut self, gap: Gap, last_origin: Option<Slot>) -> Operation {
+        let first_index = gap.first_index.max(self.get_visible_end(gap.last));
+        self.overlay.gaps.push((self.batch, gap, last_origin));
+        self.retained_gaps.insert(gap);
+        Operation::Record(LogRecord::Entry(StoredEntry::Gap(gap, first_index), last_origin))
+    }
+
     fn list_pending_gaps(&self, slot: Slot) -> impl Iterator<Item = &Gap> {
-        self.overlay.gaps.iter().map(|(_, gap)| gap).filter(move |gap| gap.last.chain() == slot.chain())
+        self.overlay.gaps.iter().map(|(_, gap, _)| gap).filter(move |gap| gap.last.chain() == slot.chain())
     }
 }
 
@@ -279,12 +287,8 @@ impl Storage for Writer {
             }
             Record::BlobCopy(key) => return self.copied_blobs.push(key),
             Record::LegacyOutboxImported => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Imported)),
-            Record::Gap(gap) => {
-                let first_index = gap.first_index.max(self.get_visible_end(gap.last));
-                self.overlay.gaps.push((batch, gap));
-                self.retained_gaps.insert(gap);
-                Operation::Record(LogRecord::Entry(StoredEntry::Gap(gap, first_index), None))
-            }
+            Record::Gap(gap) => self.insert_gap(gap, None),
+            Record::CarrierGap(gap, last_origin) => self.insert_gap(gap, Some(last_origin)),
             Record::Evidence(evidence) => {
                 let [first, second] =
                     [&evidence.first, &evidence.second].map(|header| header.to_detached().bytes().clone());
@@ -433,6 +437,12 @@ impl Storage for Writer {
     fn get_gap_floor(&mut self, slot: Slot) -> u32 {
         let durable_floor = self.shared.state.read().log.gap_floors.get_floor(slot);
         self.list_pending_gaps(slot).map(|gap| gap.last.index() + 1).fold(durable_floor, u32::max)
+    }
+
+    fn get_last_carrier(&mut self, slot: Slot) -> Option<(Slot, Slot)> {
+        let durable = self.shared.state.read().log.last_carriers.get(&slot.chain()).copied();
+        let pending = self.overlay.gaps.iter().filter(|(_, gap, _)| gap.last.chain() == slot.chain());
+        pending.filter_map(|&(_, gap, last_origin)| Some((gap.last, last_origin?))).chain(durable).max()
     }
 
     fn contains_state_entry(&mut self, update: MessageRef) -> bool {

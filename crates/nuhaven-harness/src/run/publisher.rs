@@ -164,7 +164,7 @@ async fn wait_for_link(host: &Host, node: &Node, link: u32) -> Option<u32> {
                 host.honest_nodes().find_map(|other| other.observation.lock().position.find_version(link))
         {
             let catalog = host.records.catalog.lock();
-            if gaps.iter().any(|gap| gap.may_contain(&catalog.messages()[version as usize])) {
+            if gaps.iter().any(|gap| gap.contains(&catalog.messages()[version as usize])) {
                 return None;
             }
         }

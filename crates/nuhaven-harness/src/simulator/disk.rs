@@ -256,6 +256,10 @@ impl Storage for ObservedStorage {
         self.writer.list_dropped_indexes(slot)
     }
 
+    fn get_last_carrier(&mut self, slot: Slot) -> Option<(Slot, Slot)> {
+        self.writer.get_last_carrier(slot)
+    }
+
     fn get_gap_floor(&mut self, slot: Slot) -> u32 {
         self.writer.get_gap_floor(slot)
     }

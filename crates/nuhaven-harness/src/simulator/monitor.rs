@@ -229,7 +229,7 @@ impl Monitor {
             }
             Record::Entry(_, Some(value)) => Change::Entry(Bytes::copy_from_slice(value)),
             Record::Discard(reference) => Change::Discard(reference),
-            Record::Gap(gap) => {
+            Record::Gap(gap) | Record::CarrierGap(gap, _) => {
                 self.recorded.record_gap(gap);
                 Change::Frontier(gap.last, gap.last_id)
             }

@@ -177,7 +177,7 @@ fn voters_get_the_saved_updates_that_only_the_outbox_holds() {
     expected.push(run.publish_update(SENDER));
     run.run_for(4 * TOTALITY_MS);
     run.assert_publications(0..5, &expected);
-    run.finish(&[2, 4]);
+    run.finish(&[2]);
 }
 
 /// The sender is cut off during its fence. The holder of its stolen key publishes in a higher term, and all prune that.

@@ -266,7 +266,6 @@ fn find_header(packet: &Packet) -> Option<Header> {
 }
 
 /// Asserts that the records and gaps of [`RETURNING`] cover the updates of [`SENDER`] once each, in order and unmarked.
-/// A gap over carriers names no update, so it stands for the carried ones that nothing else covers.
 #[track_caller]
 fn assert_updates_are_covered_in_order(run: &Run) {
     let origins = run.logs[RETURNING].iter().flat_map(|entry| match &entry.body {
@@ -275,12 +274,7 @@ fn assert_updates_are_covered_in_order(run: &Run) {
         EntryBody::Gap(gap) => (gap.first_index..gap.last.end()).map(|index| gap.last.with_index(index)).collect(),
     });
     let select = |origins: Vec<Slot>| Vec::from_iter(origins.into_iter().filter(|slot| slot.sender.index() == SENDER));
-    let actual = select(origins.collect());
-    let has_carrier_gap = run.list_gaps(RETURNING).iter().any(|gap| gap.last.seq.is_carrier());
-    let is_carried = |slot: &Slot| slot.seq.roster_version() == 1 && slot.index() > 0;
-    let mut expected = select(run.list_updates(2).iter().map(|update| update.slot).collect());
-    expected.retain(|slot| actual.contains(slot) || !(has_carrier_gap && is_carried(slot)));
-    assert_eq!(actual, expected);
+    assert_eq!(select(origins.collect()), select(run.list_updates(2).iter().map(|update| update.slot).collect()));
     run.assert_no_marks(RETURNING);
 }
 
@@ -329,7 +323,7 @@ fn updates_keep_their_order_wherever_pruning_divides_their_originals_and_carrier
         assert_eq!(run.list_publications(2).len(), 6, "precondition: the others deliver every update");
         assert_updates_are_covered_in_order(&run);
         assert!(run.is_ready(RETURNING));
-        run.finish(&[4]);
+        run.finish(&[]);
     });
     assert!(skipped_carrier_count.into_inner() > 0, "precondition: a gap covers carriers");
 }
@@ -360,7 +354,7 @@ fn original_that_is_delivered_after_a_gap_over_its_carrier_is_no_late_record() {
     run.run_for(TOTALITY_MS);
     assert_ne!(run.list_gaps(RETURNING), [], "precondition: history is skipped");
     assert_updates_are_covered_in_order(&run);
-    run.finish(&[4]);
+    run.finish(&[]);
 }
 
 /// The test signs this member's messages.

@@ -96,7 +96,7 @@ fn link_to_an_invented_update_below_a_gap_over_carriers_is_not_delivered() {
         let mut run = start_with_carrier_gaps(2..HOSTILE);
         let content = create_content("reply", &[invent_update(sender)]);
         assert_eq!(count_holders(&mut run, Draft { content, ..Draft::default() }), 0);
-        run.finish(&[4]);
+        run.finish(&[]);
     });
 }
 
@@ -105,7 +105,7 @@ fn invented_prior_below_a_gap_over_carriers_blocks_no_node() {
     let mut run = start_with_carrier_gaps(2..HOSTILE);
     let prior = Prior::Other(Some(invent_update(HOSTILE)));
     assert_eq!(count_holders(&mut run, Draft { prior, ..Draft::default() }), HOSTILE);
-    run.finish(&[4]);
+    run.finish(&[]);
 }
 
 /// Nodes 0 to 2 have recorded the update, and the others follow their echoes.
@@ -114,7 +114,7 @@ fn link_to_a_real_update_below_a_gap_over_carriers_is_delivered() {
     let mut run = start_with_carrier_gaps(3..HOSTILE);
     let content = create_content("reply", &[run.get_publication(0, 0).header.origin()]);
     assert_eq!(count_holders(&mut run, Draft { content, ..Draft::default() }), HOSTILE);
-    run.finish(&[4]);
+    run.finish(&[]);
 }
 
 /// Revocations leave an update at node 0 alone, and its sender gets another id recorded at that `origin_seq`. The index is

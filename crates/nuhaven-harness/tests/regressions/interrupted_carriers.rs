@@ -74,7 +74,7 @@ fn sender_publishes_after_a_restart_that_follows_the_pruning_of_its_carrier() {
     let (mut run, next) = restart_after_pruning(false);
     run.run_for(TOTALITY_MS);
     run.assert_saved(SENDER, &[next]);
-    run.finish(&[4]);
+    run.finish(&[]);
 }
 
 /// The log no longer has the carrier, so only the sender's own entry tells which update the stable slot holds.
@@ -83,13 +83,12 @@ fn sender_publishes_after_a_restart_if_its_carrier_was_pruned_before_it_was_know
     let (mut run, next) = restart_after_pruning(true);
     run.run_for(TOTALITY_MS);
     run.assert_saved(SENDER, &[next]);
-    run.finish(&[4]);
+    run.finish(&[]);
 }
 
-/// A gap over carriers does not name their originals, so the new members report that they lack the cited update.
+/// The new members report the cited update only if their gap names it.
 #[test]
-#[should_panic(expected = "known issue M77")]
-fn known_issue_m77_reply_fails_if_many_members_have_a_gap_over_the_carrier_of_its_link() {
+fn reply_is_saved_if_many_members_have_a_gap_over_the_carrier_of_its_link() {
     const HOLDER: usize = 1;
     let mut script = Script::new(10).with_retention(1000, &[HOLDER]);
     script.options.joining_node_count = 4;
@@ -115,8 +114,7 @@ fn known_issue_m77_reply_fails_if_many_members_have_a_gap_over_the_carrier_of_it
     let unrelated = run.publish_update(HOLDER);
     let reply = run.simulation.add_publication(HOLDER, 200, vec![carried]);
     run.run_for(TOTALITY_MS);
-    run.assert_saved(HOLDER, &[unrelated]);
-    assert!(run.list_publications(HOLDER).contains(&reply), "known issue M77");
+    run.assert_saved(HOLDER, &[unrelated, reply]);
 }
 
 /// A full disk ends the log at each of its syncs in turn.

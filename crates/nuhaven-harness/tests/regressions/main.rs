@@ -3,6 +3,7 @@
 //! A failure message that starts with `precondition` means that the script did not reach the state that it tests.
 
 mod backups;
+mod carrier_gaps;
 mod disk_loss;
 mod enrolment;
 mod fence_witnesses;

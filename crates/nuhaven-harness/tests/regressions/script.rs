@@ -387,20 +387,14 @@ impl Run {
 
     /// Asserts that the oracle finds no violation, and that the faults exceed none but `limits` of docs/promises.md.
     ///
-    /// The oracle counts limit 4 as exceeded in most runs that prune, so without it and limit 1, no record may be `late`.
+    /// Without limit 1, no record may be `late`.
     #[track_caller]
     pub fn finish(self, limits: &[u8]) -> Report {
         let report = self.simulation.finish();
         let exceeded_limits = &report.exceeded_limits;
         assert!(report.violations.is_empty(), "exceeded_limits {exceeded_limits:?}: {:#?}", report.violations);
-        assert!(
-            exceeded_limits.iter().all(|limit| *limit == 4 || limits.contains(limit)),
-            "exceeded_limits {exceeded_limits:?}"
-        );
-        assert!(
-            limits.contains(&1) || limits.contains(&4) || report.history_counters.get("late_records") == 0,
-            "a record is late"
-        );
+        assert!(exceeded_limits.iter().all(|limit| limits.contains(limit)), "exceeded_limits {exceeded_limits:?}");
+        assert!(limits.contains(&1) || report.history_counters.get("late_records") == 0, "a record is late");
         report
     }
 

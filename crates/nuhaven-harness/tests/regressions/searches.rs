@@ -226,7 +226,7 @@ fn search_soon_after_another_waits_for_a_paused_holder() {
     let claim_count = has_claimed.clone();
     run.simulation.set_packet_filter(Some(Box::new(move |packet| {
         let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
-        let is_claim = matches!(control, Some(wire::Packet::Holdings(holdings)) if !holdings.ranges.is_empty());
+        let is_claim = matches!(control, Some(wire::Packet::Holdings(holdings, _)) if !holdings.ranges.is_empty());
         claim_count.fetch_add(u64::from(is_claim && packet.receiver.index() == RETURNING), Ordering::Relaxed);
         packet.receiver.index() != RETURNING || packet.class <= Class::Control
     })));
@@ -256,7 +256,7 @@ fn member_that_gets_the_history_after_its_denial_is_asked_again() {
         let denial_flag = has_denied.clone();
         run.drop_packets(&[RETURNING, HOLDER], move |packet| {
             let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
-            let is_denial = matches!(control, Some(wire::Packet::Holdings(holdings)) if holdings.ranges.is_empty());
+            let is_denial = matches!(control, Some(wire::Packet::Holdings(holdings, _)) if holdings.ranges.is_empty());
             let is_to_returning = (packet.sender.index(), packet.receiver.index()) == (HOLDER, RETURNING);
             denial_flag.fetch_or(is_denial && is_to_returning, Ordering::Relaxed);
             packet.class == Class::Pull
@@ -814,7 +814,7 @@ fn updates_that_searching_nodes_have_voted_for_survive_the_loss_of_the_senders_d
         use wire::Packet::{Holdings, Pull, Search};
         let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
         ![packet.sender.index(), packet.receiver.index()].contains(&3)
-            || matches!(control, Some(Search(_) | Holdings(_) | Pull(..)))
+            || matches!(control, Some(Search(_) | Holdings(..) | Pull(..)))
     };
     SlowSearch::start(&mut run, is_passed).run_until(&mut run, start_ms + 60 * saved.len() as u64 + 2000);
     assert!(run.list_publications(SENDER).ends_with(&saved), "precondition: the sender has delivered the updates");

@@ -37,8 +37,6 @@ fn check_stream(
         !is_received[delivery.message as usize] && !gaps.iter().any(|gap| gap.contains(get_message(delivery)))
     };
     let mut expected = log.deliveries.iter().enumerate().filter(|(_, item)| is_missing(item) && is_comparable(item));
-    // A gap over carriers tells the subscriber that it may miss earlier updates.
-    let is_required = |(_, item): &(usize, &Delivery)| !gaps.iter().any(|gap| gap.may_contain(get_message(item)));
 
     let retained_start = match context.schedule.is_pruning {
         true => node.find_retained_start(&context.history.catalog, stream.end).unwrap_or(usize::MAX),
@@ -55,7 +53,7 @@ fn check_stream(
     let start_position = previous.map_or(0, |previous| previous.end_position);
     let actual = subscriber.log.deliveries[start_position..stream.end_position].iter();
     for delivery in actual.filter(|item| is_comparable(item) && is_missing(item)) {
-        match expected.find(|item| item.1.message == delivery.message || is_required(item)) {
+        match expected.next() {
             Some((_, next)) if next.message != delivery.message => {
                 return Err(format!("has {} instead of {}", get_message(delivery), get_message(next)));
             }
@@ -64,8 +62,7 @@ fn check_stream(
             None => return Ok(()),
         }
     }
-    let next = expected.find(is_required);
-    match (stream.outcome, next) {
+    match (stream.outcome, expected.next()) {
         (StreamOutcome::Complete, Some((_, next))) if next.received_at() < stream.start => {
             Err(format!("ends before {}", get_message(next)))
         }

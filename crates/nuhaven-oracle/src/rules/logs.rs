@@ -86,7 +86,6 @@ impl<'a> LogChecker<'a> {
                     let dependency = &context.messages[dependency];
                     context.get_sender_limits(dependency.sender).may_reuse_origin_seq && context.schedule.is_pruning
                         || self.iter_earlier_gaps(dependency.sender).any(|gap| gap.contains(dependency))
-                        || (!self.is_node_log() && self.has_gap_over_carrier(dependency))
                 }
                 None => self.log.gaps.first().is_some_and(|gap| gap.position <= self.position),
             };
@@ -104,15 +103,6 @@ impl<'a> LogChecker<'a> {
         }
     }
 
-    /// A node adds a gap over the original before it records a dependent message. A subscriber may have failed over in
-    /// between, and its checkpoint then covers the original through the `seq` of the carrier.
-    fn has_gap_over_carrier(&self, original: &Message) -> bool {
-        let signed = self.context.nodes.get(&original.sender).into_iter().flat_map(|node| &node.signed_messages);
-        signed.filter(|item| item.carried_id == Some(original.id)).any(|carrier| {
-            self.iter_earlier_gaps(original.sender).any(|gap| (gap.first_seq..=gap.last_seq).contains(&carrier.seq))
-        })
-    }
-
     fn check_order(&mut self, message: &Message, marks: &Marks) {
         let Some(highest_seq) = self.highest_seqs.get_mut(message.sender) else { return };
         let is_after_newer_update = Some(message.origin_seq) < *highest_seq;
@@ -121,10 +111,7 @@ impl<'a> LogChecker<'a> {
             return;
         }
         let has_gap = self.iter_earlier_gaps(message.sender).next().is_some();
-        let may_be_skipped = self.iter_earlier_gaps(message.sender).any(|gap| gap.may_contain(message));
-        let may_be_late = !self.context.has_one_chain(message.sender)
-            || (may_be_skipped && self.context.get_sender_limits(message.sender).may_be_late_after_gap);
-        if !may_be_late {
+        if self.context.has_one_chain(message.sender) {
             let problem = if marks.is_late { "with the mark late" } else { "after a newer update of its sender" };
             self.add_violation(Promise::NoReordering, problem);
         } else if self.is_node_log() && !marks.is_late {

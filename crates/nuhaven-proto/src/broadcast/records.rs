@@ -25,7 +25,7 @@ pub enum UpdateState {
 
 pub struct Delivery {
     pub header: Header,
-    /// The cited updates that a gap over carriers has skipped. These precede the record.
+    /// The cited updates, or its own, that a gap over carriers has skipped without naming them. These precede the record.
     pub gaps: Vec<Gap>,
     pub is_repeat: bool,
     /// The log has another id at its `origin_seq`.
@@ -108,11 +108,19 @@ impl Broadcast {
         {
             return None;
         }
-        let gap = Gap { first_index: self.recorded.get_end(prior), last: prior, last_id: None };
-        self.recorded.record_update_gap(gap);
-        self.wake_waiters(prior);
         self.mark_sender_changed(slot.sender);
+        self.skip_updates(prior)
+    }
+
+    /// Skips the unrecorded originals up to `last` in its chain. The caller must append the gap to the log.
+    pub fn skip_updates(&mut self, last: Slot) -> Option<Gap> {
+        let gap = self.record_update_gap(last)?;
+        self.wake_waiters(last);
         Some(gap)
+    }
+
+    fn record_update_gap(&mut self, last: Slot) -> Option<Gap> {
+        self.recorded.find_update_gap(last).inspect(|&gap| self.recorded.record_update_gap(gap))
     }
 
     /// Compares the links that are recorded.
@@ -151,21 +159,18 @@ impl Broadcast {
     ) -> Poll<Delivery> {
         let origin = header.origin();
         let state = ready!(self.poll_update_state(origin.slot.sender, origin, history));
-        let is_repeat = matches!(state, UpdateState::Recorded | UpdateState::Unretained);
+        // A gap over carriers that too few members could name has skipped it, and a record now would be out of order.
+        let is_skipped = self.recorded.is_below_carrier_gap(origin.slot)
+            && self.is_below_latest(origin.slot)
+            && state != UpdateState::Contradicted;
+        let is_repeat = is_skipped || matches!(state, UpdateState::Recorded | UpdateState::Unretained);
         let duplicate_of =
             if header.is_format_1() && !is_repeat { ready!(history.poll_first_copy(header)) } else { None };
         let is_record = !is_repeat && duplicate_of.is_none();
         let is_late = is_record && self.record_order(header);
         let is_possible_duplicate = is_record && header.is_format_1() && self.lacks_other_chain(origin.slot, history);
-        let mut gaps = Vec::new();
-        for cited in iter_citations(header).filter(|_| !is_repeat) {
-            let first_index = self.recorded.get_end(cited.slot);
-            if first_index <= cited.slot.index() {
-                let gap = Gap { first_index, last: cited.slot, last_id: None };
-                self.recorded.record_update_gap(gap);
-                gaps.push(gap);
-            }
-        }
+        let skipped = iter_citations(header).filter(|_| !is_repeat).chain(is_skipped.then_some(origin));
+        let gaps = skipped.filter_map(|update| self.record_update_gap(update.slot)).collect();
         self.recorded.record_delivery(header);
         Poll::Ready(Delivery {
             header: header.clone(),
@@ -185,12 +190,16 @@ impl Broadcast {
         chains.any(|chain| chain != origin.chain() && history.is_pruned(chain))
     }
 
+    fn is_below_latest(&self, origin: Slot) -> bool {
+        self.recorded.get_chains(origin.sender).last().is_some_and(|chain| origin < chain.last)
+    }
+
     /// Returns whether the new record of `header` is below a recorded `origin_seq`. A later chain of message format 1 may only
     /// repeat earlier updates, so among those chains the record must be older than another one too.
     fn record_order(&mut self, header: &Header) -> bool {
         let (origin, timestamp_micros) = (header.origin_slot(), header.timestamp_micros());
         let latest = self.recorded.get_chains(origin.sender).last().map(|chain| chain.last);
-        let is_below_latest = Some(origin) < latest;
+        let is_below_latest = self.is_below_latest(origin);
         if !header.is_format_1() || latest.is_some_and(|latest| latest.seq.incarnation() >= Seq::MIN_TERM) {
             return is_below_latest;
         }

@@ -404,7 +404,7 @@ impl Engine {
             Packet::HeaderPull(targets, byte_limit) => self.handle_pull(peer, targets, Extent::Header, byte_limit),
             Packet::CancelPull(slots) => self.responder.cancel_pulls(peer, slots),
             Packet::Search(search) => self.handle_search(peer, search),
-            Packet::Holdings(holdings) => self.searches.handle_holdings(peer, &holdings),
+            Packet::Holdings(holdings, carried) => self.handle_holdings(peer, &holdings, carried),
             Packet::PauseShards => self.relay.handle_pause(now, peer, 0),
             Packet::ReplaceShards(stripe_mask) => self.relay.handle_pause(now, peer, stripe_mask),
             Packet::ResumeShards => self.relay.handle_resume(now, peer),

@@ -1,6 +1,6 @@
 //! Routes what is missing or stalled to requests, and the requests of peers to replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -16,7 +16,7 @@ use crate::storage::{FinishedLookup, Found, Gap, Lookup, Purpose, Record};
 use crate::sync::Demand;
 use crate::timeouts::GAP_DEADLINE;
 use crate::types::{MemberId, MessageRef, Now, SendQueues, Slot};
-use crate::wire::{Answer, Floor, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, SlotRanges, Target};
+use crate::wire::{Answer, CarriedUpdates, Floor, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, SlotRanges, Target};
 
 /// An element of an answer takes at most 45 bytes, and an answer with a floor counts as two.
 const MAX_ELEMENTS_PER_PACKET: usize = 1800;
@@ -185,6 +185,11 @@ impl Engine {
             ranges.iter().map(|range| Allowances::LOOKUP_COST + self.broadcast.count_versions(range.first)).sum();
         if self.try_charge(peer, cost) {
             let storage = &mut self.durability.log().storage;
+            let chains = BTreeSet::from_iter(ranges.iter().map(|range| range.first.chain()));
+            let last_carriers = chains.into_iter().filter_map(|chain| storage.get_last_carrier(chain));
+            let carried = last_carriers
+                .filter_map(|(carrier, origin)| CarriedUpdates::new(self.broadcast.recorded(), carrier, origin))
+                .collect();
             let held = ranges.into_iter().flat_map(|range| {
                 let mut dropped = storage.list_dropped_indexes(range.first);
                 dropped.extend(self.damaged.iter_corrupt_indexes(range));
@@ -192,7 +197,14 @@ impl Engine {
                 self.broadcast.list_holdings(range, dropped)
             });
             let holdings = SlotRanges { nonce, ranges: held.collect() };
-            self.send_reply(peer, &Packet::Holdings(holdings));
+            self.send_reply(peer, &Packet::Holdings(holdings, carried));
+        }
+    }
+
+    pub(super) fn handle_holdings(&mut self, peer: MemberId, holdings: &SlotRanges, carried: Vec<CarriedUpdates>) {
+        self.searches.handle_holdings(peer, holdings);
+        if self.broadcast.samples().get_voter(peer).is_some() {
+            carried.into_iter().for_each(|updates| self.searches.record_carried_updates(peer, updates));
         }
     }
 
@@ -473,12 +485,26 @@ impl Engine {
     fn skip_history(&mut self, gap: Gap) {
         let first = gap.last.with_index(gap.first_index);
         tracing::warn!(?first, last = ?gap.last, "skipping history that no member serves");
+        let last_origin = self.skip_carried_updates(gap.last);
         if first.sender == self.member_id {
             self.handle_own_gap(gap);
         }
-        self.durability.log().append(Record::Gap(gap));
+        self.durability.log().append(last_origin.map_or(Record::Gap(gap), |origin| Record::CarrierGap(gap, origin)));
         self.durability.hold_outputs().skipped_count += u64::from(gap.last.end() - gap.first_index);
         self.broadcast.skip_history(gap);
+    }
+
+    /// Skips the updates in the carriers up to `last` in its chain, and returns the original in `last`. Returns `None` for
+    /// a chain of originals, and if too few members of the sample have named the updates.
+    fn skip_carried_updates(&mut self, last: Slot) -> Option<Slot> {
+        let samples = self.broadcast.samples();
+        let reports = self.searches.iter_carried_updates(last);
+        let reports = reports.filter_map(|(member, updates)| samples.get_voter(member).and(Some(updates)));
+        let updates = CarriedUpdates::find_confirmed(reports, last, samples.current().thresholds.feedback_threshold)?;
+        for origin in updates.iter_last_origins() {
+            self.broadcast.skip_updates(origin).into_iter().for_each(|gap| self.append_update_gap(gap));
+        }
+        updates.iter_last_origins().last()
     }
 }
 

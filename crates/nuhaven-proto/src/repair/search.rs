@@ -17,7 +17,7 @@ use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
 use crate::timeouts::{GAP_DEADLINE, REACHABILITY_TIMEOUT};
 use crate::types::{MemberId, Slot};
-use crate::wire::{MAX_HELD_RUNS, MAX_SEARCH_RANGES, SlotRange, SlotRanges};
+use crate::wire::{CarriedUpdates, MAX_HELD_RUNS, MAX_SEARCH_RANGES, SlotRange, SlotRanges};
 
 /// The extension of the deadline per served message. Its inverse is the minimum rate.
 const EXTENSION_PER_MESSAGE: Duration = Duration::from_secs(2);
@@ -206,6 +206,8 @@ pub struct Searches {
     /// For each searched chain, the last slot that was delivered elsewhere during its search. More of it can be pruned
     /// until this node has reached that slot. Silent members are asked until then, so that their timeout runs only once.
     backlog_tips: BTreeMap<Slot, Slot>,
+    /// The latest report of each member about each chain of `backlog_tips`.
+    carried_updates: BTreeMap<(Slot, MemberId), CarriedUpdates>,
     members: Vec<MemberId>,
     peers: MemberTable<Peer>,
     bucket: Bucket,
@@ -250,6 +252,7 @@ impl Searches {
         is_delivered: impl Fn(Slot) -> bool,
     ) {
         self.backlog_tips.retain(|_, tip| !is_delivered(*tip));
+        self.carried_updates.retain(|(chain, _), _| self.backlog_tips.contains_key(chain));
         if histories.is_empty() && self.is_idle() {
             return self.reset();
         }
@@ -401,6 +404,19 @@ impl Searches {
             }
             search.holdings.extend((!runs.is_empty()).then_some((member, runs)));
         }
+    }
+
+    pub fn record_carried_updates(&mut self, member: MemberId, updates: CarriedUpdates) {
+        let chain = updates.last_carrier.chain();
+        if chain.seq.is_carrier() && self.backlog_tips.contains_key(&chain) {
+            self.carried_updates.insert((chain, member), updates);
+        }
+    }
+
+    /// Iterates over the reports about the chain of `slot`.
+    pub fn iter_carried_updates(&self, slot: Slot) -> impl Iterator<Item = (MemberId, &CarriedUpdates)> {
+        let reports = self.carried_updates.range((slot.chain(), MemberId(0))..=(slot.chain(), MemberId(u16::MAX)));
+        reports.map(|(&(_, member), updates)| (member, updates))
     }
 
     /// Records that `member` has served a new message.

@@ -20,6 +20,7 @@ pub use steps::{PendingSenders, Step};
 
 pub use crate::fence::{FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, SignedRequest};
 pub use crate::receipts::ReceiptPacket;
+pub use crate::repair::CarriedUpdates;
 use crate::roster::{RosterDigest, RosterPacket};
 pub use crate::tag::{TagKey, TagSeed, TagSize};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
@@ -63,7 +64,8 @@ pub enum Packet {
     /// Asks which slots of the ranges the receiver can serve.
     Search(SlotRanges),
     /// The answer to the search with this nonce. The responder lacks every searched slot outside these ranges.
-    Holdings(SlotRanges),
+    /// It names the updates in the searched chains of carriers, except in release 0.9.0.
+    Holdings(SlotRanges, #[serde(deserialize_with = "decode_appended_field")] Vec<CarriedUpdates>),
     /// Asks for the chains that the receiver has delivered between the two slots of each pair, which have one sender.
     ChainQuery(Vec<(Slot, Slot)>),
     /// The last delivery in each of the oldest such chains.
@@ -109,7 +111,11 @@ impl Packet {
                 slots.len() <= MAX_PULL_TARGETS
             }
             Self::Search(search) => search.ranges.len() <= MAX_SEARCH_RANGES,
-            Self::Holdings(holdings) => holdings.ranges.len() <= MAX_SEARCH_RANGES * MAX_HELD_RUNS,
+            Self::Holdings(holdings, carried) => {
+                holdings.ranges.len() <= MAX_SEARCH_RANGES * MAX_HELD_RUNS
+                    && carried.len() <= MAX_SEARCH_RANGES
+                    && carried.iter().all(CarriedUpdates::is_valid)
+            }
             Self::Fence(packet) => {
                 !matches!(&**packet, FencePacket::Reply(reply) if reply.slots.len() > MAX_REPLY_SLOTS)
             }
@@ -119,6 +125,13 @@ impl Packet {
             _ => true,
         }
     }
+}
+
+/// The packet of an earlier release ends before this field.
+fn decode_appended_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 /// A roster version, and a digest of its content.
@@ -245,6 +258,13 @@ mod tests {
             let packet: Packet = postcard::from_bytes(&[&[kind][..], &[0; 1000]].concat()).unwrap();
             assert_eq!(format!("{packet:?}").split([' ', '(']).next(), Some(expected_name), "kind {kind}");
         }
+    }
+
+    #[test]
+    fn holdings_of_release_0_9_0_name_no_carried_update() {
+        let (kind, nonce, range_count) = (14, 7, 0);
+        let expected = Packet::Holdings(SlotRanges { nonce: nonce.into(), ranges: Vec::new() }, Vec::new());
+        assert_eq!(Packet::decode(&[kind, nonce, range_count]), Some(expected));
     }
 
     #[test]
