@@ -77,6 +77,6 @@ the index cannot compare the id, and a false one must not block the members that
 
 A link or `prior` says nothing about its slot, which may never be decided. If a decided message stalls on one, the node asks its committee for that sender's later chains.
 
-A gap over originals raises `end`. A gap over carriers does not name their originals, so afterwards any cited lower `seq` of that sender counts as recorded,
+A gap over originals raises `end`. A gap over carriers follows gaps over [the originals that members name](bug-C3-gap-omits-carried-updates.md). Since they may name none, afterwards any cited lower `seq` of that sender counts as recorded,
 unless the carriers after that gap may still hold it, and the delivery first records a gap up to it. That `seq` may be invented, so such a link gets an echo only after 177 echoes, unless `prior` covers it.
 A node without that gap skips such a `prior` once a decided message has waited 5 s for it.

@@ -283,7 +283,7 @@ fn gap_over_a_carrier_covers_no_update() {
     fixture.assert_mutation(&[], |_| {});
     fixture.assert_mutation(&[CausalOrder, Checkpoints], |run| run.skipped_seq = Some(seq));
     let carrier_gap = Line::Gap(sign_message(7, 0, seq, None));
-    fixture.assert_mutation(&[CausalOrder, Totality], |run| run.logs[READER][FIRST].1 = carrier_gap.clone());
+    fixture.assert_mutation(&[Totality, CausalOrder], |run| run.logs[READER][FIRST].1 = carrier_gap.clone());
 }
 
 #[test]

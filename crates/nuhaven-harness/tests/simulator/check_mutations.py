@@ -224,6 +224,20 @@ MUTATIONS = [
         "CausalOrder",
     ),
     Mutation(
+        "a gap over carriers names no update",
+        "engine/repairing.rs",
+        "self.skip_carried_updates(gap.last)",
+        "None",
+        "regressions::carrier_gaps::uncited_updates_are_named_also_by_members_that_have_only_a_gap",
+    ),
+    Mutation(
+        "a skipped update is a late record",
+        "broadcast/records.rs",
+        "self.recorded.is_below_carrier_gap(origin.slot)",
+        "false",
+        "regressions::carrier_gaps::original_that_is_decided_after_an_unnamed_gap_over_its_carrier_is_no_late_record",
+    ),
+    Mutation(
         "a member does not serve what it retains",
         "engine/repairing.rs",
         "id.map_or(Lookup::Delivery(slot), |id| Lookup::Message(MessageRef { slot, id }))",
