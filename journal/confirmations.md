@@ -51,12 +51,17 @@ An honest node was reported for an omission after an outage of 10 s, because its
 
 The [manual](../docs/cli.md#confirmations) has the summary.
 
+These are the rules since [E2 and E3](bug-E2-E3-confirmations.md), which also replaced the handling of gaps, the skipped records and the omission timeout described above.
+
 | A node | What `subscribe` does |
 |---|---|
-| Alters a record | Warns, and stops reading that node. It fails once fewer than `K` are left |
-| Omits a record | Warns when the node sends a later record of that sender, or still reports no lag 10 s later. Those start again when it connects, reports a lag, or sends a record 5 s after another node |
-| Sends a record or gap that `K` others pass without it | Warns, and prints nothing. A `late` record of an earlier incarnation counts as that too |
-| Disagrees, and neither side has `K` | Prints a gap if one of them reports a gap there. Otherwise it fails before that record, and names both sides |
+| Alters a record, or has over 2^20 gaps and checkpoint entries that others lack | Warns, and stops reading that node. It fails once fewer than `K` are left |
+| Omits a record | Warns 10 s after the others have sent it, whatever the node says |
+| Answers 410 | Asks it for gaps instead, and goes on reading it |
+| Sends a record or gap that `K` others pass without it | Prints nothing. If they have only moved on to a later incarnation, it is kept, and printed as `late` should `K` send it |
+| Has a gap where no `K` agree | Prints a gap once `K` nodes have got there and the rest cannot change that. A node no longer counts after 10 s, unless it has sent a record in the last 10 to 20 s that was signed before the dispute began |
+| Disagrees without a gap, and neither side has `K` | Fails before that record once every node has answered, and names both sides |
+| Disagrees on `unverified_links`, `late`, `duplicate_of` or `possible_duplicate` | Waits for `K` equal copies, with the same timeout. Then a link is unverified and a duplicate possible if any node says so, and the other two fields are dropped |
+| Is 262,144 records ahead | Is not read for up to 5 s. Then only the records that others have sent count, and its stream starts over later |
 
-Without a saved checkpoint, it starts at the oldest record that `K` nodes retain; with fewer than `2K - 1` answering, a liar can move that start up to the present. One node counts a `--last` above 0.
-The unsigned fields, such as `cursor` and `delivered_at`, are one node's. The checkpoint gets no `ancestors` marks.
+The checkpoint gets no `ancestors` marks.

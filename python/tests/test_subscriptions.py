@@ -142,7 +142,9 @@ class SubscriptionTest(unittest.TestCase):
         with self.assertRaises(NodeError), self.open_subscription(0, Filter(senders=["node-000"])) as subscription:
             subscription.poll_record(60)
         options = ["--config", self.nodes[0].config_file, "--checkpoint", str(self.checkpoint_file)]
-        self.assertRaises(subprocess.CalledProcessError, run_command, "subscribe", "--sender=node-000", *options)
+        for confirmations in [[], ["--confirmations=1"]]:
+            arguments = ["subscribe", "--sender=node-000", *options, *confirmations]
+            self.assertRaises(subprocess.CalledProcessError, run_command, *arguments)
         with self.open_subscription(0) as subscription:
             self.assertEqual(read_texts(subscription, 1), ["a"])
 

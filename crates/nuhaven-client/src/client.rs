@@ -21,6 +21,9 @@ pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time allowed for transferring and verifying a roster, which has hundreds of kilobytes at 3,000 members.
 const ROSTER_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Exceeds the largest document, a full outbox whose updates have the most links. It bounds what a liar makes a client store.
+const MAX_BODY_SIZE: usize = 96 << 20;
+
 /// A connection pool for the HTTP API of one node. Clones share the pool.
 #[derive(Clone, Debug)]
 pub struct Client {
@@ -92,7 +95,7 @@ impl Client {
         let request = self.create_request(Method::GET, "/v1/checkpoint").query(&[parameter]);
         let (mut response, mut body) = (limit_duration(silence_timeout, send_request(request)).await?, Vec::new());
         while let Some(chunk) = limit_duration(silence_timeout, async { Ok(response.chunk().await?) }).await? {
-            body.extend_from_slice(&chunk);
+            append_chunk(&mut body, &chunk)?;
         }
         Ok(serde_json::from_slice(&body)?)
     }
@@ -104,7 +107,7 @@ impl Client {
     /// Returns the signed roster file of `version`, by default the current one.
     pub async fn get_roster_file(&self, version: Option<u16>) -> Result<Bytes> {
         let request = self.create_request(Method::GET, "/v1/roster/file").query(&[("version", version)]);
-        Ok(send_request(request.timeout(ROSTER_TIMEOUT)).await?.bytes().await?)
+        Ok(read_body(send_request(request.timeout(ROSTER_TIMEOUT)).await?).await?.into())
     }
 
     /// Applies the content of a signed roster file and returns the node's current roster. Needs the admin scope.
@@ -247,7 +250,23 @@ pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response> {
 }
 
 pub(crate) async fn read_json<T: DeserializeOwned>(response: Response) -> Result<T> {
-    Ok(serde_json::from_slice(&response.bytes().await?)?)
+    Ok(serde_json::from_slice(&read_body(response).await?)?)
+}
+
+async fn read_body(mut response: Response) -> Result<Vec<u8>> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        append_chunk(&mut body, &chunk)?;
+    }
+    Ok(body)
+}
+
+fn append_chunk(body: &mut Vec<u8>, chunk: &[u8]) -> Result<()> {
+    if body.len() + chunk.len() > MAX_BODY_SIZE {
+        return Err(Error::InvalidResponse(format!("its body exceeds max_body_size {MAX_BODY_SIZE}")));
+    }
+    body.extend_from_slice(chunk);
+    Ok(())
 }
 
 #[cfg(test)]

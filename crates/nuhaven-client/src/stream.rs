@@ -15,7 +15,7 @@ use crate::types::{
 use crate::{Client, Error, Filter, Result};
 
 /// A delivery record with the largest payload and the most links has about 100 KB.
-const MAX_LINE_SIZE: usize = 1 << 20;
+pub(crate) const MAX_LINE_SIZE: usize = 1 << 20;
 const UPLOAD_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The first record of a stream.

@@ -64,7 +64,14 @@ impl RecordVerifier {
 
     /// Performs [`Delivery::check_header`], and checks the signature and the sender's name against the roster.
     pub fn verify_delivery(&mut self, delivery: &Delivery) -> Result<(), VerifyError> {
-        self.verify_deliveries(std::slice::from_ref(delivery)).into_iter().collect()
+        self.verify_header(delivery).map(drop)
+    }
+
+    /// Like [`Self::verify_delivery`], and returns the signed header.
+    pub(crate) fn verify_header(&mut self, delivery: &Delivery) -> Result<Header, VerifyError> {
+        let (key, header) = self.check_fields(delivery)?;
+        let is_valid = self.signatures.verify_signatures(&[(key, &header)]) == [true];
+        if is_valid { Ok(header) } else { Err(create_signature_error(&header)) }
     }
 
     /// Returns the result of [`Self::verify_delivery`] for each record, and is faster than separate calls.

@@ -1,90 +1,90 @@
 //! A subscription that reads from several nodes at once, and trusts none of them alone.
 
 mod omissions;
+mod reader;
 mod start;
 mod tally;
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::{HashMap, VecDeque};
+use std::task::{Context, Poll};
+use std::{future::poll_fn, sync::Arc, time::Duration};
 
-use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use omissions::{AwaitedRecords, OMISSION_TIMEOUT};
-pub use start::{SharedRange, fetch_confirmed_roster, fetch_shared_range, select_entries};
-use tally::{Decision, Key, Tally};
-use tokio::time::{Instant, sleep, sleep_until};
+use futures_util::StreamExt;
+use jiff::Timestamp;
+use reader::{Failure, Line, Lines, Reader};
+pub use start::{SharedRange, collect_responses, fetch_confirmed_roster, fetch_shared_range, select_entries};
+use tally::{Decision, Key, Limits, Statement, TIMEOUT_TICKS, Tally};
+use tokio::time::{Instant, sleep_until};
 
-use crate::publish::MAX_RETRY_DELAY;
-use crate::types::{Checkpoint, Delivery, Gap, Heartbeat, LastSeen};
-use crate::{
-    Client, Error, Event, RecordVerifier, Result, SignedRoster, Subscription, SubscriptionOptions, VerifyError,
-};
+use crate::publish::compute_retry_delay;
+use crate::stream::MAX_LINE_SIZE;
+use crate::types::{Checkpoint, Delivery, Gap, Heartbeat, LastSeen, Problem, SEQ_INDEX_BITS};
+use crate::{Client, Error, RecordVerifier, Result, SignedRoster, StreamOptions, SubscriptionOptions};
 
-/// A node is not read while its unconfirmed records, of about 1 KiB each, take this much memory.
-const MAX_OPEN_SIZE: usize = 256 << 20;
-/// For the progress past records that the filter skips, and for the check of unconfirmed records.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// Twice the lag that a healthy node may have.
+const NODE_TIMEOUT: Duration = TICK_INTERVAL.saturating_mul(TIMEOUT_TICKS as u32);
 
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "most values are deliveries")]
 pub enum ConfirmedEvent {
+    /// Its `seq` is the signed one, so it has no `origin_seq`. Only `cursor` and `delivered_at` are a single node's.
     Delivery(Delivery),
-    /// Messages that too few nodes can send.
+    /// Messages that too few nodes can send. It has no `cursor`.
     Gap(Gap),
-    /// The checkpoint has advanced past records that the filter skips.
+    /// The checkpoint has changed without a record, as it does past those that the filter skips.
     Progress,
     /// The node at `url` fails, lags, or disagrees with the others. At most one of each kind is returned per 10 s.
-    Warning {
-        url: String,
-        text: String,
-    },
+    Warning { url: String, text: String },
 }
 
 pub struct ConfirmedSubscription {
     confirmation_count: usize,
     options: SubscriptionOptions,
     checkpoint: Checkpoint,
+    /// Whether it has started without a checkpoint. What a node prunes before its first stream is then no error.
+    is_first_run: bool,
+    /// Whether `checkpoint` has the filter. A liar accepts any filter, so that waits for the first decision.
+    has_filter: bool,
+    /// Whether `checkpoint` has skipped records since the last [`ConfirmedEvent::Progress`].
+    has_skipped: bool,
     tally: Tally,
     nodes: Vec<Node>,
-    reads: FuturesUnordered<BoxFuture<'static, Read>>,
+    /// From the trusted roster and from verified records. The name in a gap line is one node's statement.
+    sender_names: HashMap<u16, String>,
+    /// They precede the tally's next decision.
+    decisions: VecDeque<Decision>,
     warnings: VecDeque<ConfirmedEvent>,
-    maintenance_time: Instant,
+    tick_time: Instant,
 }
 
 struct Node {
-    url: String,
-    /// Present between two reads.
-    reader: Option<Box<Reader>>,
-    /// That of its stream at its last heartbeat.
-    checkpoint: Checkpoint,
-    awaited: AwaitedRecords,
-    /// Why it is not read any more.
-    failure: Option<String>,
+    reader: Reader,
+    /// `Err` says why the node is not read any more.
+    lines: std::result::Result<Lines, String>,
+    /// The bytes that were read. The node with the fewest is read first, so a flood of one node delays no other.
+    read_size: usize,
+    /// Failures since its last line.
+    failure_count: u32,
+    /// Whether it has sent a line, which shows that its URL is correct.
+    has_answered: bool,
     /// Indexed by [`WarningKind`].
-    warning_times: [Option<Instant>; 3],
+    warning_times: [Option<Instant>; 4],
 }
 
 #[derive(Clone, Copy)]
 enum WarningKind {
     Health,
-    Disagreement,
+    Omission,
+    Contradiction,
     Removal,
 }
-
-struct Reader {
-    client: Client,
-    subscription: Subscription,
-    verifier: RecordVerifier,
-    needs_payload: bool,
-}
-
-/// The index of a node, its reader, and its next event or the reason to leave it.
-type Read = (usize, Box<Reader>, std::result::Result<Event, String>);
 
 impl ConfirmedSubscription {
     /// Follows the records after `checkpoint` that `confirmation_count` of `clients` send with a valid signature.
     ///
     /// Fewer lying nodes than that cannot add, alter or silently remove a record. They cannot delay one either if that many
-    /// honest nodes are listed. To start at the oldest record, pass [`SharedRange::oldest`].
+    /// honest nodes have it. Without a saved checkpoint, use [`Self::start_at`].
     pub fn new(
         clients: Vec<Client>,
         confirmation_count: usize,
@@ -94,65 +94,97 @@ impl ConfirmedSubscription {
     ) -> Result<Self> {
         check_confirmation_count(&clients, confirmation_count)?;
         checkpoint.federation.get_or_insert_with(|| hex::encode(roster.roster().federation.0));
-        checkpoint.narrow_filter(&options.filter)?;
+        checkpoint.check_filter(&options.filter)?;
         let create_node = |client: Client| {
             let verifier = RecordVerifier::new(roster.clone());
             let verifier =
                 verifier.map_err(|error| Error::InvalidArgument(format!("the roster is refused: {error}")))?;
-            let stream_options = SubscriptionOptions { header: true, ..options.clone() };
-            let subscription = Subscription::new(vec![client.clone()], checkpoint.clone(), stream_options);
-            Ok(Node {
-                url: client.url().to_owned(),
-                reader: Some(Box::new(Reader { client, subscription, verifier, needs_payload: options.payload })),
-                checkpoint: Checkpoint::default(),
-                awaited: AwaitedRecords::default(),
-                failure: None,
-                warning_times: [None; 3],
-            })
+            let reader = Reader { client, verifier: Arc::new(verifier.into()) };
+            let lines = Ok(futures_util::stream::pending().boxed());
+            Ok(Node { reader, lines, read_size: 0, failure_count: 0, has_answered: false, warning_times: [None; 4] })
         };
         let nodes = clients.into_iter().map(create_node).collect::<Result<Vec<_>>>()?;
-        Ok(Self {
-            tally: Tally::new(nodes.len(), confirmation_count, checkpoint.clone()),
+        let mut subscription = Self {
+            tally: Tally::new(
+                nodes.len(),
+                confirmation_count,
+                checkpoint.clone(),
+                options.accept_gap,
+                Limits::default(),
+            ),
             confirmation_count,
             options,
             checkpoint,
+            is_first_run: false,
+            has_filter: false,
+            has_skipped: false,
             nodes,
-            reads: FuturesUnordered::new(),
+            sender_names: (0..).zip(roster.roster().members.iter().map(|member| member.name.clone())).collect(),
+            decisions: VecDeque::new(),
             warnings: VecDeque::new(),
-            maintenance_time: Instant::now(),
-        })
+            tick_time: Instant::now(),
+        };
+        subscription.open_streams();
+        Ok(subscription)
     }
 
-    /// Contains every delivery and gap returned so far.
+    /// Like [`Self::new`], but starts at the oldest record that enough nodes retain.
+    ///
+    /// The part of `range.oldest` that is beyond `range.pruned` yields gaps, as does what the nodes prune meanwhile.
+    pub fn start_at(
+        clients: Vec<Client>,
+        confirmation_count: usize,
+        roster: &SignedRoster,
+        range: &SharedRange,
+        options: SubscriptionOptions,
+    ) -> Result<Self> {
+        let mut subscription = Self::new(clients, confirmation_count, roster, range.oldest.clone(), options)?;
+        subscription.is_first_run = true;
+        subscription.open_streams();
+        let federation = std::mem::replace(&mut subscription.checkpoint, range.pruned.clone()).federation;
+        subscription.checkpoint.federation = federation;
+        let Self { options: SubscriptionOptions { filter, .. }, sender_names, decisions, .. } = &mut subscription;
+        for LastSeen { sender_id, seq, .. } in range.oldest.entries() {
+            let pruned_seq = range.pruned.get_last_seq(sender_id, seq);
+            let first_seq = pruned_seq.map_or(seq >> SEQ_INDEX_BITS << SEQ_INDEX_BITS, |seq| seq.saturating_add(1));
+            let is_selected = filter.senders.is_empty()
+                || sender_names.get(&sender_id).is_none_or(|name| filter.senders.contains(name));
+            let last = (sender_id, seq);
+            let decision = if is_selected { Decision::Gap { first_seq, last } } else { Decision::Skip(last) };
+            decisions.extend((pruned_seq < Some(seq)).then_some(decision));
+        }
+        Ok(subscription)
+    }
+
+    /// Contains every delivery and gap returned so far, and no other match.
     pub fn checkpoint(&self) -> &Checkpoint {
         &self.checkpoint
     }
 
-    /// Returns the next event. Cancel-safe. Fails when a record cannot be confirmed, or too few nodes are left.
+    /// Returns the next event. Cancel-safe. Fails for good when a record cannot be confirmed, or too few nodes are left.
+    ///
+    /// Without `accept_gap`, the error has status 410 if a record cannot be confirmed because nodes have pruned it.
     pub async fn next_event(&mut self) -> Result<ConfirmedEvent> {
         loop {
             if let Some(event) = self.take_event()? {
                 return Ok(event);
             }
-            if Instant::now() >= self.maintenance_time {
-                self.maintenance_time = Instant::now() + MAINTENANCE_INTERVAL;
-                self.await_open_records();
-                if self.advance_past_skipped() {
+            let tick_time = self.tick_time;
+            if Instant::now() >= tick_time {
+                self.tick_time = Instant::now() + TICK_INTERVAL;
+                self.tally.handle_tick(Timestamp::now().as_microsecond().try_into().unwrap_or_default());
+                if std::mem::take(&mut self.has_skipped) {
                     return Ok(ConfirmedEvent::Progress);
                 }
-            }
-            for (index, node) in self.nodes.iter_mut().enumerate() {
-                if let Some(mut reader) = node.reader.take_if(|_| self.tally.get_open_size(index) < MAX_OPEN_SIZE) {
-                    let read = async move {
-                        let result = reader.read_event().await;
-                        (index, reader, result)
-                    };
-                    self.reads.push(read.boxed());
-                }
+                continue;
             }
             tokio::select! {
-                Some(read) = self.reads.next() => self.handle_read(read),
-                () = sleep_until(self.maintenance_time) => {}
+                biased;
+                (index, result) = poll_fn(|context| self.poll_line(context)) => match result {
+                    Ok(line) => self.handle_line(index, line),
+                    Err(failure) => self.handle_failure(index, failure),
+                },
+                () = sleep_until(tick_time) => {}
             }
         }
     }
@@ -162,45 +194,97 @@ impl ConfirmedSubscription {
             if let Some(warning) = self.warnings.pop_front() {
                 return Ok(Some(warning));
             }
-            match self.tally.take_decision() {
-                Some(Decision::Delivery(mut delivery)) => {
-                    delivery.header.take_if(|_| !self.options.header);
-                    // It is unsigned, and only a liar sets it on this stream.
-                    delivery.leaves_filter = false;
-                    self.checkpoint.advance(delivery.sender_id, delivery.get_origin_seq());
-                    return Ok(Some(ConfirmedEvent::Delivery(delivery)));
-                }
-                Some(Decision::Gap(gap)) => {
-                    self.checkpoint.advance(gap.sender_id, gap.last_seq);
-                    return Ok(Some(ConfirmedEvent::Gap(gap)));
-                }
-                Some(Decision::Absent { key, node_indexes }) => self.await_record(key, &node_indexes),
-                Some(Decision::Contradicted { key, node_indexes }) => {
-                    self.nodes.iter_mut().for_each(|node| node.awaited.remove(key));
-                    for index in node_indexes {
-                        let text =
-                            format!("has a record or gap at {} that the other nodes do not have", describe_key(key));
-                        self.add_warning(index, WarningKind::Disagreement, text);
-                    }
-                }
-                Some(Decision::Undecidable { key, node_indexes }) => {
-                    let [senders, deniers] = node_indexes.map(|indexes| {
-                        Vec::from_iter(indexes.into_iter().map(|index| self.nodes[index].url.as_str())).join(", ")
-                    });
-                    return Err(Error::Unconfirmed(format!(
-                        "the record at {} cannot get {} confirmations: [{senders}] sent it, or another with that seq, \
-                         and [{deniers}] omitted it; list further nodes",
-                        describe_key(key),
-                        self.confirmation_count
-                    )));
-                }
-                None => return self.check_node_count().map(|()| None),
+            let Some(decision) = self.decisions.pop_front().or_else(|| self.tally.take_decision()) else {
+                return self.check_node_count().map(|()| None);
+            };
+            if let Some(error) = self.convert_failure(&decision) {
+                self.decisions.push_front(decision);
+                return Err(self.check_node_count().err().unwrap_or(error));
+            }
+            if !self.has_filter && matches!(decision, Decision::Delivery(_) | Decision::Gap { .. } | Decision::Skip(_))
+            {
+                self.decisions.push_front(decision);
+                self.checkpoint.narrow_filter(&self.options.filter)?;
+                self.has_filter = true;
+                return Ok(Some(ConfirmedEvent::Progress));
+            }
+            if let Some(event) = self.apply_decision(decision) {
+                return Ok(Some(event));
             }
         }
     }
 
+    fn apply_decision(&mut self, decision: Decision) -> Option<ConfirmedEvent> {
+        match decision {
+            Decision::Delivery(mut delivery) => {
+                delivery.header.take_if(|_| !self.options.header);
+                self.checkpoint.advance(delivery.sender_id, delivery.seq);
+                return Some(ConfirmedEvent::Delivery(delivery));
+            }
+            Decision::Gap { first_seq, last: (sender_id, last_seq) } => {
+                self.checkpoint.advance(sender_id, last_seq);
+                let sender =
+                    self.sender_names.get(&sender_id).cloned().unwrap_or_else(|| format!("member {sender_id}"));
+                return Some(ConfirmedEvent::Gap(Gap {
+                    cursor: String::new(),
+                    sender,
+                    sender_id,
+                    first_seq,
+                    last_seq,
+                }));
+            }
+            Decision::Skip((sender_id, seq)) => {
+                self.checkpoint.advance(sender_id, seq);
+                self.has_skipped = true;
+            }
+            Decision::Contradicted { key, node_index } => {
+                let text = format!("has a record at or before {} that the other nodes do not have", describe_key(key));
+                self.add_warning(node_index, WarningKind::Contradiction, text);
+            }
+            Decision::Overdue { key, node_index } => {
+                let key = describe_key(key);
+                let text = format!("omits the record at {key}, or is behind: others sent it {NODE_TIMEOUT:?} ago");
+                self.add_warning(node_index, WarningKind::Omission, text);
+            }
+            Decision::Overflow { node_index } => {
+                let max_count = Limits::default().range_count;
+                self.remove_node(
+                    node_index,
+                    format!("has over {max_count} gaps and checkpoint entries that others lack"),
+                );
+            }
+            Decision::Restart { node_index } => self.open_stream(node_index, false, Duration::ZERO),
+            Decision::Pruned { .. } | Decision::Undecidable { .. } => unreachable!("convert_failure returns an error"),
+        }
+        None
+    }
+
+    fn convert_failure(&self, decision: &Decision) -> Option<Error> {
+        let list_urls = |indexes: &[usize]| {
+            Vec::from_iter(indexes.iter().map(|&index| self.nodes[index].reader.client.url())).join(", ")
+        };
+        let describe =
+            |key| format!("the record at {} cannot get {} confirmations", describe_key(key), self.confirmation_count);
+        match decision {
+            Decision::Pruned { key, node_indexes } => {
+                let detail = format!("{}: [{}] pruned it", describe(*key), list_urls(node_indexes));
+                let problem =
+                    Problem { title: "Gone".into(), status: 410, code: "pruned".into(), detail, ..Problem::default() };
+                Some(Error::Refused(Box::new(problem)))
+            }
+            Decision::Undecidable { key, node_indexes: [senders, deniers] } => Some(Error::Unconfirmed(format!(
+                "{}: [{}] sent it, or another with that seq, and [{}] omitted it; list further nodes",
+                describe(*key),
+                list_urls(senders),
+                list_urls(deniers)
+            ))),
+            _ => None,
+        }
+    }
+
     fn check_node_count(&self) -> Result<()> {
-        let failures = self.nodes.iter().filter_map(|node| Some((&node.url, node.failure.as_ref()?)));
+        let failures =
+            self.nodes.iter().filter_map(|node| Some((node.reader.client.url(), node.lines.as_ref().err()?)));
         if self.nodes.len() - failures.clone().count() >= self.confirmation_count {
             return Ok(());
         }
@@ -208,140 +292,86 @@ impl ConfirmedSubscription {
         Err(Error::Unconfirmed(format!("fewer than {} nodes are left: {failures}", self.confirmation_count)))
     }
 
-    fn handle_read(&mut self, (index, reader, result): Read) {
-        let (node, now) = (&mut self.nodes[index], Instant::now());
-        let omitted_key = match result {
-            Err(failure) => {
-                node.failure = Some(failure.clone());
-                self.add_warning(index, WarningKind::Removal, format!("{failure}; it is not read any more"));
-                if self.check_node_count().is_ok() {
-                    self.tally.remove_node(index);
-                }
-                return;
+    fn poll_line(&mut self, context: &mut Context<'_>) -> Poll<(usize, std::result::Result<Line, Failure>)> {
+        let mut indexes = Vec::from_iter((0..self.nodes.len()).filter(|&index| self.tally.should_read(index)));
+        indexes.sort_unstable_by_key(|&index| self.nodes[index].read_size);
+        for index in indexes {
+            if let Ok(lines) = &mut self.nodes[index].lines
+                && let Poll::Ready(result) = lines.poll_next_unpin(context)
+            {
+                return Poll::Ready((index, result.unwrap_or(Err(Error::StreamClosed.into()))));
             }
-            Ok(Event::Delivery(delivery)) => {
-                let omitted_key = node.awaited.record_range(
-                    now,
-                    delivery.sender_id,
-                    delivery.get_origin_seq(),
-                    delivery.get_origin_seq(),
-                );
-                self.tally.add_delivery(index, delivery);
-                omitted_key
+        }
+        Poll::Pending
+    }
+
+    fn handle_line(&mut self, index: usize, Line { size, statements, heartbeat }: Line) {
+        // A node that had nothing to send gets no more credit than one line.
+        let min_read_size = self.nodes[index].read_size.saturating_sub(MAX_LINE_SIZE);
+        self.nodes.iter_mut().for_each(|node| node.read_size = node.read_size.max(min_read_size));
+        let node = &mut self.nodes[index];
+        (node.read_size, node.failure_count, node.has_answered) = (node.read_size + size, 0, true);
+        for statement in statements {
+            if let Statement::Record(record) = &statement {
+                self.sender_names.entry(record.delivery.sender_id).or_insert_with(|| record.delivery.sender.clone());
             }
-            Ok(Event::Gap(gap)) => {
-                let omitted_key = node.awaited.record_range(now, gap.sender_id, gap.first_seq, gap.last_seq);
-                self.tally.add_gap(index, gap);
-                omitted_key
-            }
-            Ok(Event::Heartbeat(Heartbeat { state, lag_ms })) => {
-                node.checkpoint.clone_from(reader.subscription.checkpoint());
-                if !self.options.is_healthy(state, lag_ms) {
-                    node.awaited.restart_timeout(now);
-                    self.add_warning(index, WarningKind::Health, format!("is behind (state {})", state.as_str()));
-                } else if let Some(key) = node.awaited.take_overdue(now) {
-                    let text = format!(
-                        "omits the record at {}: it reports no lag {OMISSION_TIMEOUT:?} after another node has sent it",
-                        describe_key(key)
-                    );
-                    self.add_warning(index, WarningKind::Disagreement, text);
-                }
-                None
-            }
-            Ok(Event::Disconnected { error, .. }) => {
-                self.add_warning(index, WarningKind::Health, format!("has failed: {error}; reconnecting"));
-                None
-            }
-            Ok(Event::Connected { .. }) => {
-                node.awaited.restart_timeout(now);
-                None
-            }
-            Ok(Event::Alias(_)) => None,
+            self.tally.add_statement(index, statement);
+        }
+        if let Some(Heartbeat { state, lag_ms }) = heartbeat
+            && !self.options.is_healthy(state, lag_ms)
+        {
+            self.add_warning(index, WarningKind::Health, format!("is behind (state {})", state.as_str()));
+        }
+    }
+
+    fn handle_failure(&mut self, index: usize, failure: Failure) {
+        let node = &mut self.nodes[index];
+        let error = match failure {
+            Failure::Request(error) => error,
+            Failure::Lie(text) => return self.remove_node(index, text),
         };
-        // The tally decides whether an open record exists.
-        if let Some(key) = omitted_key.filter(|&(sender_id, seq)| self.checkpoint.contains(sender_id, seq)) {
-            self.report_omission(index, key);
-        }
-        self.nodes[index].reader = Some(reader);
-    }
-
-    /// Expects a confirmed record from the nodes that have not sent it.
-    fn await_record(&mut self, key: Key, node_indexes: &[usize]) {
-        for &index in node_indexes {
-            if !self.tally.has_passed(index, key) {
-                self.nodes[index].awaited.insert(Instant::now(), key);
-            } else if !self.tally.is_in_gap(index, key) {
-                self.report_omission(index, key);
-            }
+        let delay = compute_retry_delay(node.failure_count);
+        node.failure_count = node.failure_count.saturating_add(1);
+        // The other nodes may confirm what this one has pruned, and it can confirm what follows.
+        if error.problem().is_some_and(|problem| problem.status == 410) {
+            self.open_stream(index, true, delay);
+        } else if error.is_transient() || error.is_missing_proxy_route() && node.has_answered {
+            self.add_warning(index, WarningKind::Health, format!("has failed: {error}; reconnecting"));
+            self.open_stream(index, false, delay);
+        } else {
+            self.remove_node(index, format!("has failed: {error}"));
         }
     }
 
-    /// Expects each unconfirmed record from the other nodes, unless those are enough to contradict it.
-    fn await_open_records(&mut self) {
-        for (key, node_indexes) in self.tally.list_open_records() {
-            if node_indexes.len() < self.confirmation_count {
-                let indexes = node_indexes.into_iter().filter(|&index| !self.tally.has_passed(index, key));
-                indexes.for_each(|index| self.nodes[index].awaited.insert(Instant::now(), key));
-            }
+    fn open_streams(&mut self) {
+        (0..self.nodes.len()).for_each(|index| self.open_stream(index, false, Duration::ZERO));
+    }
+
+    /// Every stream starts at the confirmed checkpoint, so the subscriber keeps no position that only one node has stated.
+    fn open_stream(&mut self, index: usize, is_refused: bool, delay: Duration) {
+        let SubscriptionOptions { payload, filter, silence_timeout, accept_gap, .. } = self.options.clone();
+        let accept_gap = accept_gap || self.is_first_run && !self.nodes[index].has_answered;
+        let options =
+            StreamOptions { payload, filter, silence_timeout, accept_gap, header: true, ..Default::default() };
+        if let Node { reader, lines: Ok(lines), .. } = &mut self.nodes[index] {
+            *lines = reader.open_stream(self.checkpoint.clone(), options, is_refused, delay);
+            self.tally.restart_stream(index);
         }
     }
 
-    /// Advances the checkpoint as far as the streams of enough nodes, up to each sender's first open record.
-    fn advance_past_skipped(&mut self) -> bool {
-        let passed = select_entries(self.nodes.iter().map(|node| &node.checkpoint), self.confirmation_count);
-        let mut has_advanced = false;
-        for LastSeen { sender_id, seq, .. } in passed.entries() {
-            if !self.checkpoint.may_contain(sender_id, seq) && self.tally.try_skip_through((sender_id, seq)) {
-                self.checkpoint.advance(sender_id, seq);
-                has_advanced = true;
-            }
+    fn remove_node(&mut self, index: usize, failure: String) {
+        self.add_warning(index, WarningKind::Removal, format!("{failure}; it is not read any more"));
+        self.nodes[index].lines = Err(failure);
+        if self.check_node_count().is_ok() {
+            self.tally.remove_node(index);
         }
-        has_advanced
-    }
-
-    fn report_omission(&mut self, index: usize, key: Key) {
-        let text =
-            format!("omits the record at {}, which {} nodes confirm", describe_key(key), self.confirmation_count);
-        self.add_warning(index, WarningKind::Disagreement, text);
     }
 
     fn add_warning(&mut self, index: usize, kind: WarningKind, text: String) {
-        let (Node { url, warning_times, .. }, now) = (&mut self.nodes[index], Instant::now());
-        if warning_times[kind as usize].is_none_or(|time| now >= time + OMISSION_TIMEOUT) {
+        let (Node { reader, warning_times, .. }, now) = (&mut self.nodes[index], Instant::now());
+        if warning_times[kind as usize].is_none_or(|time| now >= time + NODE_TIMEOUT) {
             warning_times[kind as usize] = Some(now);
-            self.warnings.push_back(ConfirmedEvent::Warning { url: url.clone(), text });
-        }
-    }
-}
-
-impl Reader {
-    async fn read_event(&mut self) -> std::result::Result<Event, String> {
-        let event = self.subscription.next_event().await.map_err(|error| format!("has failed: {error}"))?;
-        if let Event::Delivery(delivery) = &event {
-            let key = (delivery.sender_id, delivery.get_origin_seq());
-            self.verify_delivery(delivery).await.map_err(|error| match error {
-                VerifyError::Request(error) => {
-                    format!("serves no roster for the record at {}: {error}", describe_key(key))
-                }
-                error => format!("alters the record at {}: {error}", describe_key(key)),
-            })?;
-        }
-        Ok(event)
-    }
-
-    async fn verify_delivery(&mut self, delivery: &Delivery) -> std::result::Result<(), VerifyError> {
-        if self.needs_payload && delivery.payload.is_none() {
-            return Err(VerifyError::FieldMismatch("payload"));
-        }
-        loop {
-            match self.verifier.verify_delivery(delivery) {
-                Err(VerifyError::MissingRoster(_)) => {}
-                result => return result,
-            }
-            match self.verifier.fetch_rosters(&self.client, delivery.get_origin_seq()).await {
-                Err(VerifyError::Request(error)) if error.is_transient() => sleep(MAX_RETRY_DELAY).await,
-                result => return result.and_then(|()| self.verifier.verify_delivery(delivery)),
-            }
+            self.warnings.push_back(ConfirmedEvent::Warning { url: reader.client.url().to_owned(), text });
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
+use nuhaven_proto::types::Seq;
 
 use crate::stream::limit_duration;
 use crate::types::{Checkpoint, LastSeen, SEQ_INDEX_BITS};
@@ -11,10 +12,35 @@ use crate::{Client, Error, Result, SignedRoster, StreamOptions};
 /// The positions in the logs of the nodes that have answered.
 #[derive(Default)]
 pub struct SharedRange {
-    /// Enough nodes retain everything after it.
+    /// Enough nodes have pruned everything up to it, so one of them is honest.
+    pub pruned: Checkpoint,
+    /// Enough nodes retain everything after it. It is beyond `pruned` only if fewer than `2K - 1` nodes have answered.
     pub oldest: Checkpoint,
     /// Enough nodes have delivered everything up to it.
     pub end: Checkpoint,
+}
+
+impl SharedRange {
+    /// `starts` and `ends` have one checkpoint for each of at least `confirmation_count` nodes.
+    pub(super) fn new(starts: &[Checkpoint], ends: &[Checkpoint], confirmation_count: usize) -> Self {
+        let shared_end = select_entries(ends, confirmation_count);
+        let oldest = select_entries(starts, starts.len() + 1 - confirmation_count);
+        let mut range = Self { oldest: select_entries([&oldest, &shared_end], 2), ..Self::default() };
+        range.skip_through(&select_entries([&select_entries(starts, confirmation_count), &range.oldest], 2));
+        // An entry for carriers is a gap of single nodes, which the others never reach.
+        for entry in shared_end.entries().filter(|entry| !Seq(entry.seq).is_carrier()) {
+            range.end.advance(entry.sender_id, entry.seq);
+        }
+        range
+    }
+
+    /// Moves the start to at least `start`, without a gap.
+    pub fn skip_through(&mut self, start: &Checkpoint) {
+        for LastSeen { sender_id, seq, .. } in start.entries() {
+            self.pruned.advance(sender_id, seq);
+            self.oldest.advance(sender_id, seq);
+        }
+    }
 }
 
 /// Returns the roster that `confirmation_count` of `clients` have, for a subscriber that trusts no file.
@@ -47,9 +73,7 @@ pub async fn fetch_shared_range(clients: &[Client], confirmation_count: usize) -
     };
     let (starts, ends): (Vec<_>, Vec<_>) =
         collect_responses(clients, confirmation_count, fetch_range).await?.into_iter().unzip();
-    let end = select_entries(&ends, confirmation_count);
-    let oldest = select_entries(&starts, starts.len() + 1 - confirmation_count);
-    Ok(SharedRange { oldest: select_entries([&oldest, &end], 2), end })
+    Ok(SharedRange::new(&starts, &ends, confirmation_count))
 }
 
 /// Returns the checkpoint of the messages that at least `min_count` of `checkpoints` have entries for, without a federation.
@@ -66,8 +90,8 @@ pub fn select_entries<'a>(checkpoints: impl IntoIterator<Item = &'a Checkpoint>,
     selected
 }
 
-/// Waits for every node, but for the last ones only until they count as silent.
-async fn collect_responses<T>(
+/// Waits for every node, but for the last ones only until they count as silent. Fails with fewer than `min_count` responses.
+pub async fn collect_responses<T>(
     clients: &[Client],
     min_count: usize,
     request: impl AsyncFn(&Client) -> Result<T>,

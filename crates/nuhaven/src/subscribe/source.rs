@@ -4,11 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
 use nuhaven_client::confirmed::{
-    ConfirmedEvent, ConfirmedSubscription, SharedRange, check_confirmation_count, fetch_confirmed_roster,
-    fetch_shared_range, select_entries,
+    ConfirmedEvent, ConfirmedSubscription, SharedRange, check_confirmation_count, collect_responses,
+    fetch_confirmed_roster, fetch_shared_range, select_entries,
 };
-use nuhaven_client::types::{Checkpoint, LastSeen, NodeState};
-use nuhaven_client::{Client, Event, Subscription, SubscriptionOptions};
+use nuhaven_client::types::{Checkpoint, NodeState};
+use nuhaven_client::{Client, Error, Event, Subscription, SubscriptionOptions};
 
 use super::end::LogEnd;
 use super::start::{CountedLog, get_end_checkpoint, get_start_checkpoint};
@@ -55,20 +55,26 @@ impl Source {
             None => fetch_confirmed_roster(&clients, count).await?,
         };
         let needs_range = saved_checkpoint.is_none() || !follow;
-        let SharedRange { mut oldest, end } =
-            if needs_range { fetch_shared_range(&clients, count).await? } else { SharedRange::default() };
+        let mut range = if needs_range { fetch_shared_range(&clients, count).await? } else { SharedRange::default() };
         if let Some(record_count) = last_count.filter(|_| saved_checkpoint.is_none()) {
-            // One node counts the records, and cannot move the start beyond the end that the others confirm.
-            let start = match record_count {
-                0 => end.clone(),
-                _ => get_start_checkpoint(&clients, record_count, &options.filter, with_aliases, follow).await?.0,
+            let count_records = async |client: &Client| {
+                let clients = std::slice::from_ref(client);
+                let start = get_start_checkpoint(clients, record_count, &options.filter, with_aliases, follow).await;
+                start.map(|(checkpoint, _)| checkpoint).map_err(|error| Error::Unconfirmed(error.to_string()))
             };
-            let start = select_entries([&start, &end], 2);
-            start.entries().for_each(|LastSeen { sender_id, seq, .. }| oldest.advance(sender_id, seq));
+            // Each node counts in its own order, so this can start earlier than any of them.
+            let start = match record_count {
+                0 => range.end.clone(),
+                _ => select_entries(&collect_responses(&clients, count, count_records).await?, count),
+            };
+            range.skip_through(&start);
         }
-        let end = (!follow).then(|| LogEnd { client: clients[0].clone(), state: NodeState::Ready, checkpoint: end });
-        let checkpoint = saved_checkpoint.unwrap_or(oldest);
-        let subscription = ConfirmedSubscription::new(clients, count, &roster, checkpoint, options.clone());
+        let (client, checkpoint) = (clients[0].clone(), std::mem::take(&mut range.end));
+        let end = (!follow).then_some(LogEnd { client, state: NodeState::Ready, checkpoint });
+        let subscription = match saved_checkpoint {
+            Some(checkpoint) => ConfirmedSubscription::new(clients, count, &roster, checkpoint, options.clone()),
+            None => ConfirmedSubscription::start_at(clients, count, &roster, &range, options.clone()),
+        };
         Ok((Self::Confirmed(Box::new(subscription.map_err(|error| anyhow!("{error}"))?)), end))
     }
 

@@ -5,6 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::{fs, thread};
 
 use nuhaven_node::federation::FederationNode;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::support::{Process, Testnet, wait_until};
@@ -67,6 +68,10 @@ const ALTER_B: Edit = |mut record| {
     }
     Some(record)
 };
+const ALTER_DELIVERY_TIME: Edit = |mut record| {
+    record["delivered_at"] = json!("never");
+    Some(record)
+};
 
 #[test]
 fn lying_node_of_three_is_reported_and_changes_no_record() {
@@ -78,6 +83,7 @@ fn lying_node_of_three_is_reported_and_changes_no_record() {
         (|_| None, "omits the record"),
         (ALTER_B, "alters the record"),
         (remove_payload, "alters the record"),
+        (ALTER_DELIVERY_TIME, "alters the record"),
     ];
     let subscribers = cases.map(|(edit, report)| (spawn_subscriber(&testnet, edit, 2, ""), report));
     publish_subjects(&testnet, &["c"]);
@@ -124,4 +130,86 @@ fn filter_start_and_end_apply_while_a_listed_node_is_down() {
     let node = &testnet.nodes[0];
     let arguments = format!("subscribe --confirmations 2 --api {0} --api {0}/ --token {1}", node.api, node.token);
     testnet.spawn_command(&arguments).expect_failure("is listed twice");
+}
+
+#[test]
+fn unsigned_fields_of_a_lying_node_are_not_printed() {
+    let testnet = Testnet::start(3);
+    let id = testnet.publish_message(1, b"Route 9 is closed");
+    testnet.spawn_client(1, &format!("publish --link {id} --timeout-ms 60000")).expect_success();
+    let expected = testnet.wait_for_deliveries(0, 2).read_json_lines();
+    let alter_fields: Edit = |mut record| {
+        (record["origin_seq"], record["unverified_links"]) = (record["seq"].take(), record["links"].take());
+        (record["seq"], record["links"], record["late"]) = (json!("1"), json!([]), json!(true));
+        record["duplicate_of"] = record["id"].clone();
+        Some(record)
+    };
+    // With one honest node, no two agree on the link.
+    for (honest_count, names) in
+        [(2, &["seq", "late", "duplicate_of", "links"][..]), (1, &["seq", "late", "duplicate_of"])]
+    {
+        let (subscriber, _) = spawn_subscriber(&testnet, alter_fields, honest_count, "--limit 2");
+        let select_fields = |record: &Value| Vec::from_iter(names.iter().map(|name| record[name].clone()));
+        let records = subscriber.expect_success().read_json_lines();
+        assert_eq!(
+            Vec::from_iter(records.iter().map(select_fields)),
+            Vec::from_iter(expected.iter().map(select_fields))
+        );
+    }
+}
+
+#[test]
+fn filtered_checkpoint_passes_every_incarnation_of_a_sender() {
+    let mut testnet = Testnet::start(3);
+    publish_subjects(&testnet, &["a"]);
+    testnet.supervisor.send_signal(Signal::INT);
+    testnet.supervisor.wait_for_exit();
+    testnet.restart_supervisor();
+    publish_subjects(&testnet, &["b"]);
+    for index in 0..3 {
+        // Each node then knows that the second incarnation is stable, and would mark it.
+        let path = testnet.resolve_path(&format!("{index}.checkpoint"));
+        let _subscriber = testnet.spawn_client(index, &format!("subscribe --checkpoint {index}.checkpoint"));
+        wait_until("the checkpoint has a mark", || {
+            fs::read_to_string(&path).is_ok_and(|text| text.contains("ancestors"))
+        });
+    }
+    let (subscriber, _) = spawn_subscriber(&testnet, Some, 2, "--subject b --no-follow --checkpoint feed.checkpoint");
+    assert_eq!(subscriber.expect_success().read_fields("subject"), ["b"]);
+    let checkpoint: Value =
+        serde_json::from_slice(&fs::read(testnet.resolve_path("feed.checkpoint")).unwrap()).unwrap();
+    assert_eq!(checkpoint["last_seen"].as_array().unwrap().len(), 2, "{checkpoint}");
+}
+
+#[test]
+fn node_that_has_pruned_more_still_confirms_later_records() {
+    let testnet = Testnet::start_with(4, |node| {
+        let text = fs::read_to_string(&node.config).unwrap();
+        let limit_size = |line: &str| {
+            let is_limited = line.starts_with("max_size_mib") && node.name == "node-0000";
+            if is_limited { "max_size_mib = 1\n".to_owned() } else { format!("{line}\n") }
+        };
+        fs::write(&node.config, String::from_iter(text.lines().map(limit_size))).unwrap();
+    });
+    let first_id = testnet.publish_message(3, b"first");
+    let mut record_count = 1;
+    wait_until("node 0 has pruned the first record", || {
+        testnet.publish_message(3, &[0; 60_000]);
+        record_count += 1;
+        record_count > 20 && !testnet.spawn_client(0, &format!("get {first_id}")).wait_for_exit().success()
+    });
+    testnet.wait_for_deliveries(1, record_count);
+
+    // Two nodes cannot confirm the start, which a liar could otherwise move silently.
+    let (subscriber, _) = spawn_subscriber(&testnet, Some, 1, "--no-payload --no-follow");
+    assert_eq!(subscriber.expect_success().read_json_lines()[0]["gap"]["sender"], "node-0003");
+    fs::write(testnet.resolve_path("feed.checkpoint"), r#"{"last_seen":[]}"#).unwrap();
+    let options = "--no-payload --checkpoint feed.checkpoint";
+    spawn_subscriber(&testnet, Some, 1, options).0.expect_failure("pass --accept-gap");
+
+    let (subscriber, _) = spawn_subscriber(&testnet, Some, 2, options);
+    wait_until("the subscriber has the history", || subscriber.read_json_lines().len() == record_count);
+    testnet.kill_node(1);
+    let id = testnet.publish_message(3, b"Route 9 is closed");
+    wait_until("the subscriber has the new record", || subscriber.read_fields("id").contains(&id));
 }
