@@ -38,8 +38,7 @@ replaced ones, and is the next thing to try. No whole node was compared with rel
 A fixed limit per member either refuses a hub's 100,000 entries, or lets 600 hostile members hold 60 million. Shares of one total, by reserved rate, bound the sum at any size.
 The index of hostile entries still raises the [memory bound](../docs/bounds.md#memory) by 142 MB.
 
-Receivers apply the limit of the update's own roster version, and drop expired entries by the sender's timestamps, so no clock and no batch size changes the result.
-They evict the oldest entry instead of ignoring the newest, because a sender that has lost its disk must be able to publish an order before it knows its own entries.
+Up to release 0.9.0, receivers evicted a sender's oldest entries above its limit, and dropped expired ones by its timestamps. Both deleted honest entries: [C1](bug-C1-evicted-entries.md), [C2](bug-C2-fast-clock-deletes-entries.md).
 
 A revoked member's entries leave, because nobody could cancel them. A new key keeps them.
 
@@ -112,20 +111,22 @@ Both now open the feeds over HTTP with a password, and GDAL opens the Atom feed 
 
 ## Exact rules
 
-As of release 0.9.0. The [manual](../docs/current-state.md) has the summary.
+The [manual](../docs/current-state.md) has the summary.
 
-A sender that signs more loses its oldest entries above 125% of its limit. That depends only on its updates and their roster versions, so it is the same at every node that has delivered them all.
-An honest sender can get there only if it adds subjects while its own state is incomplete, or if its limit falls by a fifth while updates are queued.
+A record changes only the entry of its subject. A node refuses it, removes that subject's older entry and marks the sender if the sender would grow beyond its ceiling, or if the record may precede a skipped cancellation: it is `late`, or below a gap over another chain of carriers.
+Each record first removes its sender's entries that have expired by both its timestamp and its `delivered_at`. For the node's own member, it removes them only until the record fits.
+
+A sender is *missing* after a gap, which gives 503, and *partial* after a pass of the fetch without a proof or after a refusal at the ceiling, which names it. A partial sender stays partial during later fetches. Chains of message format 1 have no subjects and mark nothing.
 
 The fetch after a gap takes 256 entries per round:
 
-1. It asks the committee to list them, and after 1 s the whole sample. A listing counts once its member has the range, and this node's durable log has all that the member had recorded of that sender.
+1. It asks the committee to list them, and after 1 s the whole sample. A listing counts if its member is complete in the range, and this node's durable log has all that the member had recorded of that sender.
 2. An entry stays if 177 of the sample or 68 of the committee list it, and goes if as many omit it. Entries of a recorded range only disappear, so honest members converge.
 3. It pulls the missing messages from up to 8 of those members. A subject that the log has updated since the gap keeps that update.
 
-If more than 335 sample members lack the range too, their listings count as well. A node answers one request at a time, in turn, with up to an eighth of its uplink.
+If more than 335 sample members lack the range too, or after 30 s without a proof for another member's range, an entry is added if 177 or 68 of all listings have it, and none is removed. A node answers one request at a time, in turn, with up to an eighth of its uplink.
 
-While silent members could still supply the proof, the node waits.
+A node fetches its own member's range first, and the others once it is ready. It repeats the pass of a partial sender, with pauses that double from 1 s to 10 minutes.
 
 The prefetch starts once the roster is confirmed and the backlog is known: at once with an empty log, and else at a lag of 5 s. For each sender with a backlog, it lists that backlog and then the earlier entries, with the same thresholds.
 It repeats after a pause of 5 s, or of four times its duration. A sender's prefetched entries are dropped once the log has passed them, and at a restart.

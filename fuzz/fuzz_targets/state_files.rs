@@ -23,8 +23,9 @@ static DIRECTORY: LazyLock<MemoryFileSystem> = LazyLock::new(|| {
 fn append_updates(file_system: &MemoryFileSystem, incarnation: u32) {
     let (mut writer, mut flusher, reader, _) =
         nuhaven_store::open(file_system.clone(), Config::new(incarnation.into())).unwrap();
-    let state = CurrentState::open(&reader, ROSTERS.clone());
-    let (slot, mut prev) = (Slot { sender: MemberId(0), seq: Seq::new(1, incarnation, 0) }, None);
+    let state = CurrentState::open(&reader, MemberId(2), ROSTERS.clone());
+    let (slot, mut prev) =
+        (Slot { sender: MemberId(0), seq: Seq::new(1, Seq::MIN_TERM + 2 * incarnation + 1, 0) }, None);
     writer.append(Record::Gap(Gap { first_index: 0, last: Slot { sender: MemberId(1), ..slot }, last_id: None }));
     for (index, subject) in (0..).zip(["a", "b", "a", "c", "b"]) {
         let values = AttributeValues { subject: Some(subject), cancel: index == 4, ..AttributeValues::default() };
@@ -35,11 +36,13 @@ fn append_updates(file_system: &MemoryFileSystem, incarnation: u32) {
         writer.append(Record::Message(&message));
         writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
     }
+    let _ = state.apply_log();
     let _ =
         state.read_entries(&state.select_entries(&Filter::default(), 0, false).unwrap().entries, &Filter::default());
     writer.start_sync();
     flusher.flush_batches().unwrap();
-    state.sync_files().unwrap();
+    // A block with an intact checksum and another format is an error, which leaves the file as it is.
+    let _ = state.sync_files();
 }
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<(u16, &[u8])>| {

@@ -3,7 +3,7 @@
 `Client` publishes and reads at one node. `Subscription` follows the deliveries of any of several nodes.
 """
 
-from .client import Client
+from .client import Client, State
 from .documents import Delivery, DeliveryReceipts, Filter, Gap, Priority, Receipt, Record, Status, Update
 from .errors import Error, NodeError, PublishError, VerificationError
 from .subscription import Subscription
@@ -20,6 +20,7 @@ __all__ = [
     "PublishError",
     "Receipt",
     "Record",
+    "State",
     "Status",
     "Subscription",
     "Update",

@@ -19,6 +19,15 @@ TEXT_TYPE = "text/plain; charset=utf-8"
 LOGGER = logging.getLogger("nuhaven")
 
 
+class State(list[Delivery]):
+    """The entries of the current state."""
+
+    is_incomplete: bool = False
+    """Entries may be absent or outdated."""
+    incomplete_senders: tuple[str, ...] = ()
+    """The names of the senders of which entries are lost or refused."""
+
+
 class Client:
     """A connection pool for one node. Threads may share it, and it survives a fork."""
 
@@ -80,13 +89,18 @@ class Client:
         """Ask every member whether it has delivered a message. At the node's rate limit, wait for up to 10 s."""
         return msgspec.json.decode(self._get_native().get_receipts(id), type=DeliveryReceipts)
 
-    def get_state(self, filter: Filter = NO_FILTER, *, provisional: bool = False) -> list[Delivery]:
+    def get_state(self, filter: Filter = NO_FILTER, *, provisional: bool = False) -> State:
         """Return the latest update of each sender and subject that matches `filter`, unless it is cancelled or expired.
 
-        A node whose state may be outdated raises NodeError with the code "state_incomplete", unless `provisional`.
+        A node that is behind or fetches entries raises NodeError with the code "state_incomplete", unless
+        `provisional`. An answer that may lack entries has `is_incomplete`, and logs a warning.
         """
-        entries = self._get_native().get_state(msgspec.json.encode(filter), provisional)
-        return msgspec.json.decode(entries, type=list[Delivery], strict=False)
+        entries, senders, warning = self._get_native().get_state(msgspec.json.encode(filter), provisional)
+        state = State(msgspec.json.decode(entries, type=list[Delivery], strict=False))
+        state.is_incomplete, state.incomplete_senders = warning is not None, tuple(senders)
+        if warning is not None:
+            LOGGER.warning("%s", warning)
+        return state
 
     def follow_state(self, filter: Filter = NO_FILTER) -> Iterator[Delivery]:
         """Yield the entries that match `filter`, and then each change, also across restarts and disk losses.
@@ -99,7 +113,7 @@ class Client:
             if record is not None:
                 yield msgspec.json.decode(record, type=Delivery, strict=False)
             if warning is not None:
-                LOGGER.warning("%s; changes are delayed", warning)
+                LOGGER.warning("%s", warning)
 
     def list_history(self, filter: Filter = NO_FILTER, *, limit: int = 20) -> list[Record]:
         """Return the newest `limit` records that match `filter`, oldest first."""

@@ -91,11 +91,18 @@ impl Client {
         })
     }
 
-    fn get_state(&self, python: Python<'_>, filter: &[u8], is_provisional: bool) -> PyResult<Vec<u8>> {
+    /// Returns the entries in JSON, the names of the incomplete senders, and the warning of an incomplete answer.
+    fn get_state(
+        &self,
+        python: Python<'_>,
+        filter: &[u8],
+        is_provisional: bool,
+    ) -> PyResult<(Vec<u8>, Vec<String>, Option<String>)> {
         let options = self.create_stream_options(filter)?;
         block_on(python, async {
-            self.read_records(self.http.read_state(&options, is_provisional).await.map_err(convert_error)?.entries)
-                .await
+            let state = self.http.read_state(&options, is_provisional).await.map_err(convert_error)?;
+            let warning = state.incomplete_senders.to_warning();
+            Ok((self.read_records(state.entries).await?, state.incomplete_senders.names, warning))
         })
     }
 

@@ -1,13 +1,17 @@
 //! A follower of the current state that verifies each record.
 
+use std::time::Duration;
+
 use futures_util::stream::{BoxStream, StreamExt};
-use nuhaven_client::{Error, StateEvent, StreamOptions};
+use nuhaven_client::{Error, StateEvent, StreamOptions, VerifyError};
 use pyo3::prelude::*;
 use tokio::sync::Mutex;
 
 use crate::client::{Client, Record};
 use crate::errors::{convert_error, convert_verify_error, encode_json};
 use crate::runtime::block_on;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[pyclass(frozen, module = "nuhaven._native")]
 pub struct StateFollower {
@@ -29,7 +33,15 @@ impl StateFollower {
             let event = self.events.lock().await.next().await.unwrap_or(Err(Error::StreamClosed));
             let record = match event.map_err(convert_error)? {
                 StateEvent::Record(record) => {
-                    self.client.verify_delivery(&record).await.map_err(convert_verify_error)?;
+                    // The node can restart before it has served the roster of the record.
+                    loop {
+                        match self.client.verify_delivery(&record).await {
+                            Err(VerifyError::Request(error)) if error.is_transient() => {
+                                tokio::time::sleep(RETRY_INTERVAL).await;
+                            }
+                            result => break result.map_err(convert_verify_error)?,
+                        }
+                    }
                     record
                 }
                 StateEvent::Removal(mut record) => {

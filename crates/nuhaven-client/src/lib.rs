@@ -43,7 +43,7 @@ pub use filter::Filter;
 pub use nuhaven_proto::roster::SignedRoster;
 pub use payload::{MAX_EXPANDED_SIZE, PayloadError, compress_payload, expand_payload};
 pub use publish::{Derivation, Publication, generate_idempotency_key};
-pub use state::{Feed, FeedResponse, StateEvent, StateResponse};
+pub use state::{Feed, FeedResponse, IncompleteSenders, StateEvent, StateResponse};
 pub use stream::{DeliveryStream, Start, StreamOptions};
 pub use subscription::{Event, Subscription, SubscriptionOptions};
 pub use time::parse_unix_micros;

@@ -263,6 +263,7 @@ pub struct UnsavedUpdate {
 
 /// Why a node does not send an accepted update. Log formats 3 to 5 store the first four.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(from = "StoredCause", into = "StoredCause")]
 pub enum FailureCause {
     #[error("every copy of it, or of an earlier signed update, on this node's disk was unreadable")]
     Damaged,
@@ -276,6 +277,65 @@ pub enum FailureCause {
     UnknownLink(MessageId),
     #[error("the idempotency key belongs to message {0}, which has other content")]
     KeyReused(MessageId),
+    #[error(
+        "it would exceed this member's share of the current state; cancel subjects, let updates expire, or have this \
+         member's reserved rate raised"
+    )]
+    StateFull,
+    #[error("this node could not fetch the entries of the current state that it needs to check the update")]
+    StateIncomplete,
+    #[error(
+        "it or an earlier update was signed before this member's revocation, which keeps it out of the current state"
+    )]
+    Revoked,
+}
+
+/// The causes of release 0.9.0, which cannot start with another variant in its outbox. A later cause is stored as the
+/// lost link whose bytes all equal its index in [`LATER_CAUSES`].
+#[derive(Serialize, Deserialize)]
+enum StoredCause {
+    Damaged,
+    LostLink(MessageId),
+    UnknownOutcome,
+    Overtaken,
+    UnknownLink(MessageId),
+    KeyReused(MessageId),
+}
+
+const LATER_CAUSES: [FailureCause; 3] = [FailureCause::StateFull, FailureCause::StateIncomplete, FailureCause::Revoked];
+
+impl From<FailureCause> for StoredCause {
+    fn from(cause: FailureCause) -> Self {
+        match cause {
+            FailureCause::Damaged => Self::Damaged,
+            FailureCause::LostLink(id) => Self::LostLink(id),
+            FailureCause::UnknownOutcome => Self::UnknownOutcome,
+            FailureCause::Overtaken => Self::Overtaken,
+            FailureCause::UnknownLink(id) => Self::UnknownLink(id),
+            FailureCause::KeyReused(id) => Self::KeyReused(id),
+            later => {
+                let index =
+                    LATER_CAUSES.iter().position(|&cause| cause == later).expect("LATER_CAUSES has each other cause");
+                Self::LostLink(MessageId([index as u8; _]))
+            }
+        }
+    }
+}
+
+impl From<StoredCause> for FailureCause {
+    fn from(stored: StoredCause) -> Self {
+        match stored {
+            StoredCause::Damaged => Self::Damaged,
+            StoredCause::LostLink(id) => match LATER_CAUSES.get(usize::from(id.0[0])) {
+                Some(&later) if id.0.iter().all(|&byte| byte == id.0[0]) => later,
+                _ => Self::LostLink(id),
+            },
+            StoredCause::UnknownOutcome => Self::UnknownOutcome,
+            StoredCause::Overtaken => Self::Overtaken,
+            StoredCause::UnknownLink(id) => Self::UnknownLink(id),
+            StoredCause::KeyReused(id) => Self::KeyReused(id),
+        }
+    }
 }
 
 /// The idempotency key of a delivered message of this node.

@@ -114,9 +114,11 @@ pub enum ReadError {
     #[error("an entry of the current state was replaced or found damaged while the response was being read; retry")]
     EntryChanged,
     #[error(
-        "the node no longer knows which entries the records after this cursor replace; read the current state again"
+        "the records after this cursor do not show every change of the current state; read the current state again"
     )]
     StateOutdated,
+    #[error("the current state is behind the log, because its files cannot be read or written in time; retry")]
+    StateStalled,
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -124,7 +126,7 @@ pub enum ReadError {
 impl ReadError {
     /// Returns whether a repair, or the end of a read error, can make the same read succeed.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Damaged(_) | Self::Store(StoreError::Unreadable { .. }))
+        matches!(self, Self::Damaged(_) | Self::StateStalled | Self::Store(StoreError::Unreadable { .. }))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use nuhaven_proto::message::{AttributeFilter, Header};
 use nuhaven_proto::storage::DeliveryNotes;
-use nuhaven_proto::types::{MemberId, MessageId};
+use nuhaven_proto::types::{MemberId, MessageId, MessageRef};
 
 use crate::{Delivery, EntryBody};
 
@@ -16,20 +16,16 @@ pub struct Filter {
     pub since_micros: Option<u64>,
     /// Exclusive upper bound of the header's timestamp.
     pub until_micros: Option<u64>,
-    /// Only verified links count.
+    /// Only verified links count, and those that equal `cited_entry`.
     pub cited_ids: Vec<MessageId>,
+    /// An entry of the current state that this node has fetched, so that no link to it is verified.
+    pub cited_entry: Option<MessageRef>,
     pub attributes: AttributeFilter,
 }
 
 impl Filter {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
-    }
-
-    /// Returns whether an update can replace a matching entry of the current state without matching, apart from its time.
-    pub fn can_lose_entries(&self) -> bool {
-        let AttributeFilter { min_priority, bbox, near, .. } = self.attributes;
-        !self.content_types.is_empty() || !min_priority.is_routine() || bbox.is_some() || near.is_some()
     }
 
     pub fn matches_timestamp(&self, header: &Header) -> bool {
@@ -48,14 +44,16 @@ impl Filter {
         has_sender(header.slot().sender)
             && self.matches_timestamp(header)
             && (self.content_types.is_empty() || self.content_types.iter().any(has_type))
-            && (self.cited_ids.is_empty() || iter_cited_ids(header, notes).any(|id| self.cited_ids.contains(&id)))
+            && (self.cited_ids.is_empty() || self.has_cited_link(header, notes))
             && (self.attributes.is_empty() || self.attributes.matches(&header.attribute_values()))
     }
-}
 
-pub(crate) fn iter_cited_ids(header: &Header, notes: &DeliveryNotes) -> impl Iterator<Item = MessageId> {
-    let links = header.links().enumerate();
-    links.filter(|(index, _)| notes.unverified_links >> index & 1 == 0).map(|(_, link)| link.id)
+    fn has_cited_link(&self, header: &Header, notes: &DeliveryNotes) -> bool {
+        header.links().enumerate().any(|(index, link)| {
+            self.cited_ids.contains(&link.id)
+                && (notes.unverified_links >> index & 1 == 0 || self.cited_entry == Some(link))
+        })
+    }
 }
 
 /// A content type without its parameters. A sender may sign any printable text, so parsing cannot fail.

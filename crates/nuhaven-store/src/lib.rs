@@ -52,7 +52,7 @@ use std::sync::Arc;
 use nuhaven_proto::storage::Recovered;
 
 pub use api::*;
-pub use current::{CurrentState, EngineStateStore, SelectedEntry, StateSelection};
+pub use current::{CurrentState, EngineStateStore, RecordEffect, RecordTransition, SelectedEntry, StateSelection};
 pub use cursor::Cursor;
 #[cfg(feature = "simulation")]
 pub use file_system::memory::{MemoryFileSystem, StringPool};

@@ -387,7 +387,7 @@ impl State {
                 return false;
             }
             LogRecord::Entry(entry, prev) => {
-                let terms = entry.as_delivery().map(|delivery| list_header_terms(None, &delivery.notes));
+                let terms = entry.as_delivery().map(|_| list_header_terms(None));
                 self.apply_entry(entry, prev, UpdateFields::LEGACY, &terms.unwrap_or_default());
             }
             LogRecord::Delivery(delivery, prev, fields, terms) => {

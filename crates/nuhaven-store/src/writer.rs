@@ -264,7 +264,7 @@ impl Storage for Writer {
                     }
                 }
                 let prev = header.prev().filter(|_| reference.slot.index() == 0).map(|prev| prev.slot);
-                let terms = list_header_terms(Some(header), notes);
+                let terms = list_header_terms(Some(header));
                 Operation::Record(LogRecord::Delivery(delivery, prev, UpdateFields::from_header(header), terms))
             }
             Record::UpdateGap(gap) => {

@@ -108,7 +108,8 @@ pub fn format_table<const COLUMNS: usize>(rows: impl IntoIterator<Item = [String
     rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
 }
 
-fn replace_controls(text: &str, escape: impl Fn(char) -> String) -> String {
+/// Replaces each character that a terminal would interpret with the result of `escape`.
+pub fn replace_controls(text: &str, escape: impl Fn(char) -> String) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         if is_terminal_control(character) {

@@ -1,12 +1,12 @@
 //! `nuhaven state`.
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::{FutureExt, StreamExt};
 use nuhaven_client::types::{Delivery, StreamLine};
-use nuhaven_client::{Client, Error, Feed, StateEvent, StreamOptions};
+use nuhaven_client::{Client, Error, Feed, FeedResponse, IncompleteSenders, StateEvent, StreamOptions};
 
 use crate::connection::NodeArguments;
-use crate::output::{buffer_bytes, escape_line, flush_stdout, print_diagnostic};
+use crate::output::{buffer_bytes, escape_line, flush_stdout, print_diagnostic, replace_controls};
 use crate::record::{format_entry, print_record};
 use crate::selection::{FieldArguments, FilterArguments};
 
@@ -47,15 +47,12 @@ pub async fn print_state(arguments: Arguments, json: bool) -> Result<()> {
     }
     if let Some(format) = feed {
         let feed = if matches!(format, FeedFormat::Atom) { Feed::CapAtom } else { Feed::GeoJson };
-        let mut response = client.read_feed(feed, &options.filter, provisional).await.map_err(convert_error)?;
-        warn_if_incomplete(response.is_incomplete);
-        while let Some(chunk) = response.read_chunk().await? {
-            buffer_bytes(&chunk)?;
-        }
-        return Ok(());
+        let response = client.read_feed(feed, &options.filter, provisional).await.map_err(convert_error)?;
+        warn_if_incomplete(&response.incomplete_senders);
+        return print_feed(response, feed).await;
     }
     let mut state = client.read_state(&options, provisional).await.map_err(convert_error)?;
-    warn_if_incomplete(state.is_incomplete);
+    warn_if_incomplete(&state.incomplete_senders);
     let mut is_empty = true;
     while let Some(line) = state.entries.next_event().await? {
         if let StreamLine::Delivery(entry) = line {
@@ -79,7 +76,7 @@ async fn print_changes(client: &Client, options: StreamOptions, json: bool) -> R
         match event.ok_or(Error::StreamClosed)?? {
             StateEvent::Record(record) | StateEvent::Removal(record) => print_entry(record, json)?,
             StateEvent::Health(Some(cause)) => {
-                print_diagnostic!("warning: {}; changes are delayed", escape_line(&cause));
+                print_diagnostic!("warning: {}", escape_line(&cause));
                 has_warned = true;
             }
             StateEvent::Health(None) if has_warned => print_diagnostic!("the state is up to date"),
@@ -95,10 +92,30 @@ fn print_entry(entry: Delivery, json: bool) -> Result<()> {
     buffer_bytes((format_entry(&entry)? + "\n").as_bytes())
 }
 
-fn warn_if_incomplete(is_incomplete: bool) {
-    if is_incomplete {
-        print_diagnostic!("warning: this node's current state is incomplete, so entries may be absent or outdated");
+fn warn_if_incomplete(senders: &IncompleteSenders) {
+    if let Some(warning) = senders.to_warning() {
+        print_diagnostic!("warning: {}", escape_line(&warning));
     }
+}
+
+/// Prints the feed with its terminal controls as escapes of its own syntax, so it keeps its meaning.
+async fn print_feed(mut response: FeedResponse, feed: Feed) -> Result<()> {
+    let escape_control = |character: char| match feed {
+        // Both formats escape these themselves wherever they are more than whitespace.
+        _ if matches!(character, '\n' | '\t') => character.to_string(),
+        Feed::CapAtom => format!("&#x{:x};", u32::from(character)),
+        Feed::GeoJson => format!("\\u{:04x}", u32::from(character)),
+    };
+    let mut bytes = Vec::new();
+    while let Some(chunk) = response.read_chunk().await? {
+        bytes.extend_from_slice(&chunk);
+        // A chunk can end inside a character.
+        let text = bytes.utf8_chunks().next().map_or("", |prefix| prefix.valid());
+        buffer_bytes(replace_controls(text, escape_control).as_bytes())?;
+        bytes.drain(..text.len());
+    }
+    ensure!(bytes.is_empty(), "the feed is not UTF-8");
+    Ok(())
 }
 
 fn convert_error(error: Error) -> anyhow::Error {

@@ -1,11 +1,12 @@
 //! Follows the current state of one node through its restarts, gaps and disk losses.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
 use jiff::Timestamp;
+use jiff::fmt::rfc2822::DateTimeParser;
 use reqwest::Method;
+use reqwest::header::DATE;
 use tokio::time::{Instant, sleep};
 
 use super::known_entries::{EntryKey, KnownEntries};
@@ -14,9 +15,6 @@ use crate::stream::open_stream;
 use crate::types::{Delivery, Heartbeat, Progress, StreamLine};
 use crate::{Client, DeliveryStream, Error, Result, StreamOptions, SubscriptionOptions};
 
-/// No record reports a revocation, so the follower reads the state again after each change of the roster.
-const ROSTER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-
 #[derive(Debug)]
 pub enum StateEvent {
     /// It adds or replaces the entry of its sender and subject, or with `cancel` or `leaves_filter` removes it.
@@ -24,7 +22,7 @@ pub enum StateEvent {
     /// An entry has expired, its sender is revoked, or it has ended while the node's records were unavailable. This is the entry's own record,
     /// with `leaves_filter` and without its payload and header.
     Removal(Delivery),
-    /// Why the entries may be outdated, or `None` when they are current. It is returned at each change.
+    /// Why entries may be absent or outdated, or `None` when they are complete and current. It is returned at each change.
     Health(Option<String>),
 }
 
@@ -52,9 +50,10 @@ struct Follower {
     /// That of the last [`StateEvent::Health`].
     health: Option<Option<String>>,
     failure_count: u32,
-    /// The node had at least this version when it answered the last query of the state.
-    roster_version: u16,
-    roster_check_time: Instant,
+    /// The warning of the last answer about its incomplete senders.
+    incompleteness: Option<String>,
+    /// A time of the node's clock, by which entries expire, and when it was received.
+    node_time: Option<(Timestamp, Instant)>,
 }
 
 impl Client {
@@ -70,8 +69,8 @@ impl Client {
             absent_keys: BTreeSet::new(),
             health: None,
             failure_count: 0,
-            roster_version: 0,
-            roster_check_time: Instant::now() + ROSTER_CHECK_INTERVAL,
+            incompleteness: None,
+            node_time: None,
         };
         stream::try_unfold(follower, async |mut follower| Ok(Some((follower.read_event().await?, follower)))).boxed()
     }
@@ -80,7 +79,9 @@ impl Client {
 impl Follower {
     async fn read_event(&mut self) -> Result<StateEvent> {
         loop {
-            let now_micros = Timestamp::now().as_microsecond() as u64;
+            let now_micros = self
+                .node_time
+                .map_or(0, |(time, instant)| time.as_microsecond() as u64 + instant.elapsed().as_micros() as u64);
             let ended_key = self.absent_keys.pop_first().or_else(|| self.known.find_expired(now_micros));
             if let Some(key) = ended_key {
                 let Some(record) = self.known.remove_entry(&key) else { continue };
@@ -115,7 +116,14 @@ impl Follower {
         // The detail of this problem has the node's lag, which differs at each attempt.
         let is_incomplete = error.problem().is_some_and(|problem| problem.code == "state_incomplete");
         let cause = if is_incomplete { "the node's current state is incomplete".to_owned() } else { error.to_string() };
-        Ok((!is_cursor_lost).then_some(StateEvent::Health(Some(cause))))
+        Ok((!is_cursor_lost).then_some(StateEvent::Health(Some(format!("{cause}; changes are delayed")))))
+    }
+
+    fn record_node_time(&mut self, stream: &DeliveryStream) {
+        let parse_date =
+            |date: &reqwest::header::HeaderValue| DateTimeParser::new().parse_timestamp(date.as_bytes()).ok();
+        let time = stream.response.headers().get(DATE).and_then(parse_date).unwrap_or_else(Timestamp::now);
+        self.node_time = Some((time, Instant::now()));
     }
 
     async fn advance_phase(&mut self) -> Result<Option<StateEvent>> {
@@ -125,12 +133,17 @@ impl Follower {
                     sleep(compute_retry_delay(retry_index)).await;
                 }
                 self.phase = match cursor.clone() {
-                    Some(cursor) => Phase::Following { records: self.open_records(&cursor).await?, cursor },
+                    Some(cursor) => {
+                        let records = self.open_records(&cursor).await?;
+                        self.record_node_time(&records);
+                        Phase::Following { records, cursor }
+                    }
                     None => {
                         let StreamOptions { silence_timeout, .. } = StreamOptions::without_follow();
                         let options = StreamOptions { silence_timeout, ..self.options.clone() };
-                        self.roster_version = self.client.get_status().await?.roster_version;
                         let state = self.client.read_state(&options, false).await?;
+                        self.record_node_time(&state.entries);
+                        self.incompleteness = state.incomplete_senders.to_warning();
                         let absent_keys = self.known.list_keys();
                         Phase::Reading { entries: state.entries, end_cursor: state.end_cursor, absent_keys }
                     }
@@ -149,13 +162,6 @@ impl Follower {
                     None
                 }
             }),
-            Phase::Following { .. } if Instant::now() >= self.roster_check_time => {
-                if self.client.get_status().await?.roster_version != self.roster_version {
-                    self.phase = Phase::Disconnected(None);
-                }
-                self.roster_check_time = Instant::now() + ROSTER_CHECK_INTERVAL;
-                Ok(None)
-            }
             Phase::Following { records, cursor } => {
                 let line = records.next_event().await?.ok_or(Error::StreamClosed)?;
                 self.failure_count = 0;
@@ -166,9 +172,9 @@ impl Follower {
                     }
                     StreamLine::Progress(Progress { heartbeat, cursor: progress_cursor, .. }) => {
                         *cursor = progress_cursor;
-                        Some(convert_heartbeat(heartbeat))
+                        Some(convert_heartbeat(heartbeat, &self.incompleteness))
                     }
-                    StreamLine::Heartbeat(heartbeat) => Some(convert_heartbeat(heartbeat)),
+                    StreamLine::Heartbeat(heartbeat) => Some(convert_heartbeat(heartbeat, &self.incompleteness)),
                     StreamLine::Gap(_) => {
                         self.phase = Phase::Disconnected(None);
                         None
@@ -191,7 +197,8 @@ impl Follower {
     }
 }
 
-fn convert_heartbeat(Heartbeat { state, lag_ms }: Heartbeat) -> StateEvent {
+fn convert_heartbeat(Heartbeat { state, lag_ms }: Heartbeat, incompleteness: &Option<String>) -> StateEvent {
     let is_behind = !SubscriptionOptions::default().is_healthy(state, lag_ms);
-    StateEvent::Health(is_behind.then(|| format!("the node is behind (state {})", state.as_str())))
+    let delay = is_behind.then(|| format!("the node is behind (state {}); changes are delayed", state.as_str()));
+    StateEvent::Health(delay.or_else(|| incompleteness.clone()))
 }

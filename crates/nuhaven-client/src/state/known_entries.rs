@@ -49,17 +49,12 @@ impl KnownEntries {
         previous.is_none_or(|previous| previous.id != record.id)
     }
 
-    /// Takes a record of the log. Returns false for a `late` one that is older than the entry of its subject.
+    /// Takes a record of the log. Returns false for one that leaves the filter without ending an entry.
     pub fn apply_record(&mut self, record: &Delivery) -> bool {
-        let key = EntryKey::new(record);
-        if self.records.get(&key).is_some_and(|entry| entry.get_origin_seq() > record.get_origin_seq()) {
-            return false;
-        }
         if record.attributes.cancel || record.leaves_filter {
-            self.remove_entry(&key);
-        } else {
-            self.replace_entry(record);
+            return self.remove_entry(&EntryKey::new(record)).is_some() || !record.leaves_filter;
         }
+        self.replace_entry(record);
         true
     }
 }

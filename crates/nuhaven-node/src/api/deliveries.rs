@@ -13,11 +13,13 @@ use nuhaven_store::{Cursor, Direction, EntryBody, Filter, ReadError, ReadOptions
 use super::body::BodyLimit;
 use super::lookup::{Found, find_message};
 use super::request::{PathId, Query, create_parameter_error};
-use super::state::STATE_CURSOR_SUFFIX;
+use super::state::split_cursor;
 use super::stream_parameters::{FilterParameters, FormatParameters};
 use super::{Api, ApiError, ApiResult, Caller};
 use crate::stream::alias::{find_original, list_copy_ids};
-use crate::stream::{DeliveryStream, HttpStream, SlotRange, StabilityCache, StreamOptions, compact_checkpoint};
+use crate::stream::{
+    DeliveryStream, HttpStream, SlotRange, StabilityCache, StateFollower, StreamOptions, compact_checkpoint,
+};
 
 /// The size that a checkpoint may have on top of [`CHECKPOINT_ENTRY_SIZE`] for each incarnation that the node knows.
 const BASE_CHECKPOINT_SIZE: usize = 8 << 20;
@@ -32,7 +34,7 @@ const CHECKPOINT_ENTRY_SIZE: usize = 96;
         ("after" = Option<String>, Query, description = "Start after this cursor; default: the oldest record"),
         ("last" = Option<u64>, Query, description = "Start this many matching records before the end"),
         ("before" = Option<String>, Query, description = "End before the record with this cursor, or at `end`; without `after`, `limit` counts back from there"),
-        ("state" = Option<bool>, Query, description = "Also send each record that moves an entry of the current state out of the filter; default: whether `after` is from /v1/state"),
+        ("state" = Option<bool>, Query, description = "Also mark each record that removes an entry of the current state from the filter, and end with `state_outdated` at any other change; default: whether `after` is from /v1/state"),
         ("Last-Event-ID" = Option<String>, Header, description = "A cursor that overrides `after` and `last`"),
         ("follow" = Option<bool>, Query, description = "Wait for new records, with heartbeats; default false"),
         FormatParameters,
@@ -55,8 +57,8 @@ pub async fn list_deliveries(
     let after = query.take_one::<String>("after")?;
     let before = query.take_one::<String>("before")?;
     let last = query.take_one::<u64>("last")?;
-    let follows_state =
-        query.take_one("state")?.unwrap_or(after.as_ref().is_some_and(|text| text.ends_with(STATE_CURSOR_SUFFIX)));
+    let generation = after.as_deref().and_then(|text| split_cursor(text).1);
+    let follows_state = query.take_one("state")?.unwrap_or(generation.is_some());
     let mut options = take_stream_options(&api, &mut query, &headers)?;
     query.reject_unknown()?;
     if after.is_some() && last.is_some() && before.is_none() {
@@ -74,7 +76,7 @@ pub async fn list_deliveries(
     let mut start = parse_start(reader, &headers, after, &mut options)?;
     let end = match before.as_deref() {
         None | Some("end") => reader.get_end_cursor(),
-        Some(text) => reader.get_cursor(reader.parse_cursor(text)?.position().saturating_sub(1)),
+        Some(text) => reader.get_cursor(reader.parse_cursor(split_cursor(text).0)?.position().saturating_sub(1)),
     };
     if let Some(record_count) = last {
         let position = if options.filter.is_none() {
@@ -94,9 +96,9 @@ pub async fn list_deliveries(
             start = reader.get_cursor(position);
         }
     }
-    if follows_state && let Some(filter) = options.filter.clone().filter(|filter| filter.can_lose_entries()) {
-        let state = options.state.insert(api.state.clone()).clone();
-        api.handle.read_log(move || state.list_transitions(start..start, &filter, 0)).await?;
+    if follows_state {
+        let generation = api.state.check_follower(start, generation.flatten())?;
+        options.state = Some(StateFollower { state: api.state.clone(), generation });
     }
     let stream = DeliveryStream::new(&api.reader, options, start..end)?;
     HttpStream::new(api, caller, stream)
@@ -134,7 +136,9 @@ pub async fn list_replies(
         _ => id,
     };
     let cited_ids = api.handle.read_log(move || list_copy_ids(&reader, message_id)).await?;
-    options.filter = Some(Arc::new(Filter { cited_ids, ..Filter::default() }));
+    let cited_entry =
+        if let Ok(Found::Delivered(_, delivery)) = &found { Some(delivery.header.origin()) } else { None };
+    options.filter = Some(Arc::new(Filter { cited_ids, cited_entry, ..Filter::default() }));
     match found {
         Ok(Found::Delivered(..) | Found::Pruned(_)) => {}
         Ok(Found::Unsaved(..)) => start = end,
@@ -220,7 +224,7 @@ pub async fn get_checkpoint(State(api): State<Arc<Api>>, mut query: Query) -> Ap
     if !is_provisional && record_count < u64::MAX {
         check_end_is_present(&api)?;
     }
-    let after = after.map(|text| api.reader.parse_cursor(&text)).transpose()?;
+    let after = after.map(|text| api.reader.parse_cursor(split_cursor(&text).0)).transpose()?;
     let (cursor, mut slots) = compute_frontier(&api, record_count).await?;
     if let Some(after) = after {
         retain_changed_slots(&api, after..cursor, &mut slots).await?;
@@ -276,10 +280,7 @@ fn parse_start(
 ) -> Result<Cursor, ReadError> {
     let text = get_last_event_id(headers).or(after);
     options.is_start_movable = text.is_none();
-    text.map_or_else(
-        || Ok(reader.get_oldest_cursor()),
-        |text| reader.parse_cursor(text.strip_suffix(STATE_CURSOR_SUFFIX).unwrap_or(&text)),
-    )
+    text.map_or_else(|| Ok(reader.get_oldest_cursor()), |text| reader.parse_cursor(split_cursor(&text).0))
 }
 
 /// Returns the position before the last `record_count` records that a stream of `range` would send, or before all of

@@ -52,10 +52,18 @@ pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiRe
             Ok(read_delivery(api, message_id, with_payload).await?.unwrap_or(Found::Pruned(message_id)))
         }
         Undelivered::Missing(error) => {
+            // A fetch that has ended before the last search has supplied its entries.
+            let state = api.state.clone();
+            let may_be_entry = is_message_id && error.0.status == 404 && api.reader.lacks_history();
+            let is_fetching = may_be_entry && api.handle.read_log(move || state.is_fetching()).await;
             if is_message_id && let Some(found) = read_delivery(api, id, with_payload).await? {
                 return Ok(found);
             }
             check_storage(&api.handle)?;
+            if is_fetching {
+                let detail = format!("{id} may be an entry of the current state that this node is still fetching");
+                return Err(ApiError::new(503, "recovering", detail));
+            }
             Err(error)
         }
     }

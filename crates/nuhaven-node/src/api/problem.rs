@@ -109,6 +109,7 @@ impl From<PublishError> for ApiError {
             PublishError::Fenced => Self::new(403, "fenced", error),
             PublishError::UnknownLink(_) => Self::new(422, "unknown_link", error),
             PublishError::StateFull { .. } => Self::new(422, "state_full", error),
+            PublishError::StateIncomplete => Self::new(503, "state_incomplete", error),
             PublishError::KeyReused(_) => Self::new(422, "key_reused", error),
             PublishError::Deleted(Deletion::NeverSent) => Self::new(409, "deleted", error),
             PublishError::OutcomeUnknown { .. } | PublishError::Deleted(Deletion::OutcomeUnknown) => {
@@ -128,8 +129,12 @@ impl From<FailureCause> for ApiError {
         match cause {
             FailureCause::Damaged => Self::new(503, "damaged", cause),
             FailureCause::LostLink(_) | FailureCause::UnknownLink(_) => Self::new(422, "unknown_link", cause),
+            FailureCause::StateFull => Self::new(422, "state_full", cause),
+            FailureCause::StateIncomplete => Self::new(503, "state_incomplete", cause),
             FailureCause::KeyReused(_) => Self::new(422, "key_reused", cause),
-            FailureCause::UnknownOutcome | FailureCause::Overtaken => Self::from_unknown_outcome(cause),
+            FailureCause::UnknownOutcome | FailureCause::Overtaken | FailureCause::Revoked => {
+                Self::from_unknown_outcome(cause)
+            }
         }
     }
 }
@@ -157,7 +162,7 @@ impl From<ReadError> for ApiError {
                 (409, "unknown_history", oldest_cursor, format!("{error}; {REPLAY}"))
             }
             ReadError::Pruned { oldest_cursor } => (410, "pruned", oldest_cursor, format!("{error}; {SKIP}")),
-            ReadError::EntryChanged => return Self::new(503, "state_incomplete", error),
+            ReadError::EntryChanged | ReadError::StateStalled => return Self::new(503, "state_incomplete", error),
             ReadError::StateOutdated => return Self::new(410, "state_outdated", error),
             _ if error.is_retryable() => return Self::new(503, "damaged", error),
             _ => return Self::from_storage_error(&error.to_string()),

@@ -9,8 +9,8 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use nuhaven_client::SubscriptionOptions;
 use nuhaven_client::types::{self, END_CURSOR_HEADER, END_LINE_HEADER, Heartbeat, INCOMPLETE_HEADER, StreamLine};
+use nuhaven_client::{IncompleteSenders, SubscriptionOptions};
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::{Cursor, Delivery, Filter, ReadError, SelectedEntry, StateSelection};
 
@@ -21,8 +21,8 @@ use crate::server::Protection;
 use crate::stream::StreamOptions;
 use crate::stream::encode::{DeliveryWriter, get_member_name};
 
-/// It follows a cursor from which a stream also sends the records that move an entry out of its filter.
-pub const STATE_CURSOR_SUFFIX: &str = "-state";
+/// It follows a cursor from which a stream sends the changes of the state, and precedes the state's generation.
+const STATE_CURSOR_SUFFIX: &str = "-state";
 /// A response reads this many bytes of entries at a time, and at least one entry.
 const BATCH_SIZE: usize = 128 << 10;
 const MAX_NAMED_SENDERS: usize = 5;
@@ -34,7 +34,8 @@ pub struct EntryReader {
     filter: Arc<Filter>,
     entries: std::vec::IntoIter<SelectedEntry>,
     cursor: Cursor,
-    is_incomplete: bool,
+    generation: u64,
+    incomplete_senders: IncompleteSenders,
     /// The number of further entries after which the response ends.
     limit: usize,
     _leases: (Lease, Option<Lease>, Protection),
@@ -57,9 +58,10 @@ impl EntryReader {
         let (heartbeat, unix_micros) = (api.handle.get_heartbeat(), api.clock.now().unix_micros);
         let is_behind = !SubscriptionOptions::default().is_healthy(heartbeat.state, heartbeat.lag_ms);
         let (state, shared_filter) = (api.state.clone(), filter.clone());
-        let StateSelection { cursor, entries, incomplete_senders } =
+        let StateSelection { cursor, entries, generation, incomplete_senders, partial_senders, is_stalled } =
             api.handle.read_log(move || state.select_entries(&shared_filter, unix_micros, is_behind)).await?;
-        let cause = describe_incompleteness(&api, is_behind.then_some(heartbeat), &incomplete_senders);
+        let cause = describe_incompleteness(&api, is_behind.then_some(heartbeat), &incomplete_senders)
+            .or_else(|| is_stalled.then(|| "its files cannot be read or written in time".to_owned()));
         if let Some(cause) = cause.as_ref().filter(|_| !is_provisional) {
             let detail = format!(
                 "the current state is incomplete, because {cause}; retry, ask another node, or pass provisional=true for \
@@ -69,25 +71,27 @@ impl EntryReader {
         }
         let memory_lease = api.memory.reserve_bytes(&caller, size_of::<SelectedEntry>() * entries.capacity())?;
         let _leases = (stream_lease, memory_lease, caller.connection.protect());
+        let roster = api.handle.get_roster();
+        let names = partial_senders.iter().map(|&sender| get_member_name(&roster, sender).into_owned()).collect();
         Ok(Self {
             api,
             caller,
             filter,
             entries: entries.into_iter(),
             cursor,
-            is_incomplete: cause.is_some(),
+            generation,
+            incomplete_senders: IncompleteSenders { names, has_others: cause.is_some() },
             limit,
             _leases,
         })
     }
 
     pub fn create_headers(&self, content_type: &'static str) -> impl axum::response::IntoResponseParts + use<> {
-        let suffix = if self.filter.can_lose_entries() { STATE_CURSOR_SUFFIX } else { "" };
         let headers = [
             (header::CONTENT_TYPE.as_str(), content_type.to_owned()),
-            (END_CURSOR_HEADER, format!("{}{suffix}", self.cursor)),
+            (END_CURSOR_HEADER, format!("{}{STATE_CURSOR_SUFFIX}{:x}", self.cursor, self.generation)),
         ];
-        (headers, self.is_incomplete.then_some([(INCOMPLETE_HEADER, "true")]))
+        (headers, self.incomplete_senders.to_header_value().map(|value| [(INCOMPLETE_HEADER, value)]))
     }
 
     /// Returns the result of `convert` for the next entries, or `None` after the last.
@@ -118,6 +122,15 @@ impl EntryReader {
     }
 }
 
+/// Returns the log's cursor in `text`. For one of a state query, it also returns the generation, which release 0.9.0 omits.
+pub fn split_cursor(text: &str) -> (&str, Option<Option<u64>>) {
+    let Some((cursor, digits)) = text.split_once(STATE_CURSOR_SUFFIX) else { return (text, None) };
+    match u64::from_str_radix(digits, 16) {
+        Err(_) if !digits.is_empty() => (text, None),
+        generation => (cursor, Some(generation.ok())),
+    }
+}
+
 /// `heartbeat` is present if the node is behind.
 fn describe_incompleteness(api: &Api, heartbeat: Option<Heartbeat>, senders: &[MemberId]) -> Option<String> {
     if let Some(Heartbeat { state, lag_ms }) = heartbeat {
@@ -143,7 +156,7 @@ fn describe_incompleteness(api: &Api, heartbeat: Option<Heartbeat>, senders: &[M
         FilterParameters,
     ),
     responses(
-        (status = 200, description = "The entries at the cursor in `Nuhaven-End-Cursor`, by sender and in its order", content((types::Delivery = "application/x-ndjson"))),
+        (status = 200, description = "The entries at the cursor in `Nuhaven-End-Cursor`, by sender and in its order. `Nuhaven-Incomplete` names the senders whose entries may be absent or outdated", content((types::Delivery = "application/x-ndjson"))),
         (status = 429, description = "Too many open streams"),
         (status = 503, description = "The state is incomplete"),
     ),

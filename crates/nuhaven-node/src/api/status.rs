@@ -55,21 +55,30 @@ pub async fn check_liveness(State(api): State<Arc<Api>>) -> ApiResult<&'static s
     Ok(response?)
 }
 
-/// Check that the node is in state `ready` with a lag of at most 5 s
+/// Check that the node is in state `ready` with a lag of at most 5 s, and fetches no entries of the current state
 #[utoipa::path(get, path = "/readyz",
     responses(
         (status = 200, body = String, description = "The node is ready"),
-        (status = 503, description = "`code` is `recovering`, `cut_off`, `lagging` or `storage_failed`"),
+        (status = 503, description = "`code` is `recovering`, `cut_off`, `lagging`, `state_incomplete` or `storage_failed`"),
     ),
 )]
 pub async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str> {
     let Json(Status { state, lag_ms, backlog_messages, sample, storage, problems, .. }) =
-        get_status(State(api), NoQuery).await?;
+        get_status(State(api.clone()), NoQuery).await?;
     if let Some(error) = storage.error {
         return Err(ApiError::from_storage_error(&error));
     }
     // A load balancer and a subscriber then agree on which nodes to use.
     if SubscriptionOptions::default().is_healthy(state, lag_ms) {
+        // An operator who replaces disks in turn must not go on while this node lacks the pruned entries.
+        let current_state = api.state.clone();
+        if api.reader.lacks_history() && api.handle.read_log(move || current_state.is_fetching()).await {
+            return Err(ApiError::new(
+                503,
+                "state_incomplete",
+                "the node has yet to fetch entries of the current state",
+            ));
+        }
         return Ok("ready\n");
     }
     let code = if state == NodeState::Ready { "lagging" } else { state.as_str() };

@@ -122,6 +122,7 @@ impl FilterParameters {
             since_micros: self.since.map(|text| parse_time("since", &text)).transpose()?,
             until_micros: self.until.map(|text| parse_time("until", &text)).transpose()?,
             cited_ids: Vec::new(),
+            cited_entry: None,
             attributes: AttributeFilter {
                 subjects: self.subject,
                 min_priority: self.min_priority.unwrap_or_default(),

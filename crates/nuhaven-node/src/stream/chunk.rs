@@ -7,12 +7,11 @@ use nuhaven_client::types::{self, StreamLine};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MessageId, Slot};
-use nuhaven_store::{
-    CurrentState, Cursor, Delivery, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOptions, Reader,
-};
+use nuhaven_store::{Cursor, Delivery, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOptions, Reader};
 
 use super::alias::{AliasResolver, find_original};
 use super::encode::{DeliveryWriter, JsonWriter, encode_canonical_header, get_member_name};
+use super::state::StateFollower;
 
 const MAX_CHUNK_RECORDS: u64 = 512;
 /// The message bytes that open streams divide among their chunks, within [`CHUNK_MESSAGE_BYTES`] for each.
@@ -146,7 +145,7 @@ pub struct ChunkRequest {
     /// A shared chunk ignores it.
     pub filter: Option<Arc<Filter>>,
     /// See [`super::StreamOptions::state`].
-    pub state: Option<CurrentState>,
+    pub state: Option<StateFollower>,
     pub is_shared: bool,
     pub range: Range<Cursor>,
     pub max_count: u64,
@@ -176,10 +175,10 @@ impl Chunk {
         let options = ReadOptions { max_count, max_bytes, with_payload: format.with_payload };
         let no_filter = Filter::default();
         let filter = filter.as_deref().filter(|_| !is_shared).unwrap_or(&no_filter);
-        let mut page = reader.search_entries(range.clone(), filter, Direction::Forward, options)?;
-        if let Some(state) = &state {
-            add_departures(reader, state, range.start, filter, options, &mut page)?;
-        }
+        let (page, removal_positions) = match &state {
+            Some(state) => state.read_page(reader, range.clone(), filter, options)?,
+            None => (reader.search_entries(range.clone(), filter, Direction::Forward, options)?, Vec::new()),
+        };
         let Page { entries, next: end, .. } = page;
         let mut output = Vec::with_capacity(entries.iter().map(|entry| estimate_size(&entry.body, format)).sum());
         let mut records = Vec::with_capacity(entries.len());
@@ -200,7 +199,9 @@ impl Chunk {
                     let resolve_id = |id| aliases.resolve_id(reader, cursor.position(), id);
                     format.write_line(&mut output, cursor, |output| {
                         writer.write_delivery(output, cursor, delivery, roster, format.with_header, resolve_id)?;
-                        if state.is_some() && !filter.matches(body) {
+                        if state.is_some()
+                            && (!filter.matches(body) || removal_positions.binary_search(&cursor.position()).is_ok())
+                        {
                             output.pop();
                             output.extend_from_slice(br#","leaves_filter":true}"#);
                         }
@@ -222,41 +223,12 @@ impl Chunk {
     }
 }
 
-/// Adds to `page`, which follows `start`, the records that move an entry out of `filter`. It may shorten the page.
-fn add_departures(
-    reader: &Reader,
-    state: &CurrentState,
-    start: Cursor,
-    filter: &Filter,
-    options: ReadOptions,
-    page: &mut Page,
-) -> Result<(), ReadError> {
-    let (transitions, mut size) = (state.list_transitions(start..page.next, filter, options.max_count)?, 0);
-    let mut departures = Vec::new();
-    for (count, range) in (1..).zip(transitions) {
-        if page.entries.binary_search_by_key(&range.end.position(), |entry| entry.cursor.position()).is_err() {
-            let entries =
-                reader.search_entries(range.clone(), &Filter::default(), Direction::Forward, options)?.entries;
-            size += entries.iter().map(|entry| estimate_size(&entry.body, Format::default())).sum::<usize>();
-            departures.extend(entries);
-        }
-        if count == options.max_count || size >= options.max_bytes {
-            page.next = range.end;
-            break;
-        }
-    }
-    page.entries.retain(|entry| entry.cursor.position() <= page.next.position());
-    page.entries.extend(departures);
-    page.entries.sort_by_key(|entry| entry.cursor.position());
-    Ok(())
-}
-
 fn detach_body(body: &EntryBody) -> EntryBody {
     let EntryBody::Delivery(Delivery { header, notes, .. }) = body else { return body.clone() };
     EntryBody::Delivery(Delivery { header: header.to_detached(), payload: None, notes: notes.clone() })
 }
 
-fn estimate_size(body: &EntryBody, format: Format) -> usize {
+pub(super) fn estimate_size(body: &EntryBody, format: Format) -> usize {
     let EntryBody::Delivery(delivery) = body else { return RECORD_SIZE_ESTIMATE };
     let payload_size = delivery.payload.as_ref().map_or(0, |payload| payload.len().div_ceil(3) * 4);
     let header_size = if format.with_header { 2 * delivery.header.bytes().len() } else { 0 };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use nuhaven_client::types::{AncestorsMark, BLOCKED_TIMEOUT, Checkpoint, Heartbeat, NodeState, Progress, StreamLine};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MemberId, Slot};
-use nuhaven_store::{CurrentState, Cursor, Filter, Follower, ReadError, Reader};
+use nuhaven_store::{Cursor, Filter, Follower, ReadError, Reader};
 
 use super::alias::AliasResolver;
 use super::ancestors::Compactor;
@@ -15,6 +15,7 @@ use super::chunk::{Chunk, ChunkRequest, Format, SlotRange};
 use super::progress::{FrontierReport, MAX_ENTRIES_PER_LINE, create_entry, list_segment_entries};
 use super::seen::SeenSet;
 use super::seen_copies::SeenCopies;
+use super::state::StateFollower;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,8 +29,8 @@ pub struct StreamOptions {
     pub format: Format,
     /// `None` selects every record.
     pub filter: Option<Arc<Filter>>,
-    /// If set, the stream also has each record that moves an entry of the current state out of `filter`.
-    pub state: Option<CurrentState>,
+    /// If set, the stream shows every change of the entries that match `filter`, or fails.
+    pub state: Option<StateFollower>,
     pub limit: u64,
     pub follow: bool,
     /// Set if the request has no cursor. The start then moves on if it is pruned before the first record is sent.
@@ -277,6 +278,9 @@ impl DeliveryStream {
             self.follower.advance(if is_skippable { reader.get_end_cursor() } else { self.cursor });
             if self.options.limit == 0 {
                 return Ok(Step::Output(Output::End));
+            }
+            if let Some(StateFollower { state, generation }) = &self.options.state {
+                state.check_follower(self.cursor, Some(*generation))?;
             }
             let mut lines = self.encode_unsent_lines(reader, node);
             if lines.is_empty() && self.lookup.is_none() {

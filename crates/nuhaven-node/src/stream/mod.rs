@@ -14,6 +14,7 @@ mod http;
 mod progress;
 mod seen;
 mod seen_copies;
+mod state;
 
 pub use alias::AliasResolver;
 pub(crate) use ancestors::compact_checkpoint;
@@ -21,3 +22,4 @@ pub use chunk::Format;
 pub(crate) use chunk::SlotRange;
 pub use delivery::{DeliveryStream, NodeView, Output, StreamError, StreamOptions};
 pub(crate) use http::{HttpStream, StabilityCache, Streams};
+pub use state::StateFollower;

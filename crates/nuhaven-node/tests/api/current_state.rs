@@ -110,6 +110,11 @@ fn pruned_entry_is_served_cited_and_cancelled_also_by_its_wiped_sender() {
     network.nodes[0].file_system.remove_all_files();
     network.start_stopped_nodes();
     for node in &network.nodes {
+        wait_until("readiness", || {
+            assert_ne!(node.get(&format!("/v1/messages/{bridge}")).send().unwrap().status(), 404);
+            node.get("/readyz").send().unwrap().status() == 200
+        });
+        assert_eq!(read_state(node, "provisional=true"), [bridge.clone(), alert.clone()]);
         node.wait_for_status("/v1/state", 200);
         assert_eq!(read_state(node, ""), [bridge.clone(), alert.clone()]);
         assert_eq!(
@@ -120,12 +125,15 @@ fn pruned_entry_is_served_cited_and_cancelled_also_by_its_wiped_sender() {
     }
     let (sender, reader) = (&network.nodes[0], &network.nodes[2]);
     assert!(sender.get(&format!("/v1/messages/{alert}/replies")).read_ids().is_empty());
+    let reply = publish_update(reader, &format!("link={alert}"));
+    sender.wait_for_delivery(&reply);
+    assert_eq!(sender.get(&format!("/v1/messages/{alert}/replies")).read_ids(), [reply]);
     let reopened = publish_update(sender, &format!("subject=bridge/2&link={bridge}"));
     let cancellation = create_request(sender, CAP_MEDIA_TYPE, create_revision("end", "Cancel", &["flood-1"]), "");
     let cancellation = cancellation.expect_json::<Receipt>(201).id;
     reader.wait_for_delivery(&cancellation);
     let links = Vec::from_iter(reader.get("/v1/deliveries").read_deliveries().map(|record| record.links));
-    assert_eq!(links, [[bridge.clone()], [alert]]);
+    assert_eq!(links, [[alert.clone()], [bridge.clone()], [alert]]);
     assert_eq!(reader.get(&format!("/v1/messages/{bridge}/replies")).read_ids(), std::slice::from_ref(&reopened));
     // The wiped node has not delivered the entry.
     assert_eq!(
@@ -211,6 +219,116 @@ fn sender_refuses_what_exceeds_its_limit_and_counts_its_outbox() {
     assert_eq!(read_state(&network.nodes[3], "").len(), 64);
 }
 
+fn set_minimal_share(network: &Network) {
+    let roster = network.create_second_roster(|draft| draft.members[0].reserved_bytes_per_second = Some(1000));
+    network.nodes[0].request(reqwest::Method::PUT, "/v1/roster").body(roster).expect_status(200);
+}
+
+fn queue_update(node: &Node, query: &str) -> Receipt {
+    node.post(&format!("/v1/messages?timeout_ms=0&queue=true&{query}")).expect_json(202)
+}
+
+/// Returns the state of an update, and the code of its error.
+fn wait_for_outcome(node: &Node, receipt: &Receipt) -> (String, String) {
+    let path = format!("/v1/outbox/{}", receipt.outbox_id);
+    let read_outcome = || {
+        let entry = node.get(&path).expect_json::<serde_json::Value>(200);
+        [&entry["state"], &entry["error"]["code"]].map(|value| value.as_str().unwrap_or_default().to_owned())
+    };
+    wait_until("a final state", || ["saved", "failed"].contains(&read_outcome()[0].as_str()));
+    read_outcome().into()
+}
+
+#[test]
+fn wiped_sender_checks_its_queue_against_its_fetched_entries() {
+    let mut network = Network::start(4, set_minimal_age);
+    set_minimal_share(&network);
+    let mut expected =
+        Vec::from_iter((0..60).map(|index| publish_update(&network.nodes[0], &format!("subject=road/{index}"))));
+    for node in &network.nodes {
+        wait_until("the entries", || read_state(node, "provisional=true").len() == 60);
+        wait_until_pruned(node);
+    }
+    network.nodes.iter_mut().for_each(stop_and_extend_retention);
+    network.nodes[0].file_system.remove_all_files();
+    network.nodes[0].start();
+    let cancellation =
+        queue_update(&network.nodes[0], &format!("subject=road/0&cancel=true&link={}", expected.remove(0)));
+    let receipts =
+        Vec::from_iter((0..40).map(|index| queue_update(&network.nodes[0], &format!("subject=shelter/{index}"))));
+    network.start_stopped_nodes();
+    assert_eq!(wait_for_outcome(&network.nodes[0], &cancellation).0, "saved");
+    // A restart reads the stored causes.
+    wait_for_outcome(&network.nodes[0], &receipts[39]);
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+    for (index, receipt) in receipts.iter().enumerate() {
+        let (state, code) = wait_for_outcome(&network.nodes[0], receipt);
+        assert_eq!(
+            (&*state, &*code),
+            if index < 5 { ("saved", "") } else { ("failed", "state_full") },
+            "index {index}"
+        );
+    }
+    let last_id = network.nodes[0].publish("last");
+    for node in &network.nodes {
+        node.wait_for_delivery(&last_id);
+        node.wait_for_status("/v1/state", 200);
+        assert_eq!((read_state(node, "subject=road/*"), read_state(node, "").len()), (expected.clone(), 64));
+    }
+}
+
+#[test]
+fn expired_entries_free_the_share_without_a_further_update() {
+    let network = Network::start(1, |_| {});
+    set_minimal_share(&network);
+    let (node, expires) = (&network.nodes[0], format_time(get_unix_micros() + 3_000_000));
+    node.publish("first");
+    let lines = String::from_iter(
+        (0..64).map(|index| format!("{{\"payload\":\"\",\"subject\":\"storm/{index}\",\"expires\":\"{expires}\"}}\n")),
+    );
+    node.post("/v1/batches")
+        .header("content-type", "application/x-ndjson")
+        .body(lines)
+        .expect_status(200)
+        .text()
+        .unwrap();
+    assert_eq!(node.get("/v1/deliveries?subject=storm/*").read_ids().len(), 64);
+    wait_until("the expiry", || read_state(node, "").is_empty());
+    publish_update(node, "subject=road/9");
+}
+
+#[test]
+fn follower_learns_of_a_revocation_and_of_an_entry_that_leaves_until() {
+    let network = Network::start(6, |_| {});
+    let (sender, reader) = (&network.nodes[1], &network.nodes[0]);
+    reader.wait_for_delivery(&publish_update(sender, "subject=road/9"));
+    let follow_state = |filter: &str| {
+        let response = reader.get(&format!("/v1/state?{filter}")).expect_status(200);
+        let path =
+            format!("/v1/deliveries?{filter}&after={}", response.headers()["nuhaven-end-cursor"].to_str().unwrap());
+        (reader.get(&format!("{path}&follow=true")).read_lines(), path)
+    };
+    let (mut lines, _) = follow_state(&format!("until={}", format_time(get_unix_micros())));
+    let replacement = publish_update(sender, "subject=road/9");
+    let record =
+        lines.find_map(|line| if let StreamLine::Delivery(record) = line { Some(record) } else { None }).unwrap();
+    assert_eq!((record.id, record.leaves_filter), (replacement, true));
+
+    let (mut lines, path) = follow_state("");
+    let roster = network.create_second_roster(|draft| draft.members[1].is_revoked = true);
+    reader.request(reqwest::Method::PUT, "/v1/roster").body(roster).expect_status(200);
+    assert!(
+        lines
+            .by_ref()
+            .take(30)
+            .any(|line| matches!(line, StreamLine::Error(problem) if problem.code == "state_outdated"))
+    );
+    reader.get(&path).expect_problem(410, "state_outdated");
+    reader.wait_for_status("/v1/state", 200);
+    assert!(reader.get(&follow_state("").1).read_ids().is_empty());
+}
+
 #[test]
 fn follower_of_the_state_learns_when_an_entry_leaves_its_filter() {
     let mut network = Network::start(2, |_| {});
@@ -245,7 +363,7 @@ fn follower_of_the_state_learns_when_an_entry_leaves_its_filter() {
 }
 
 #[test]
-fn federation_that_has_pruned_its_history_before_it_had_a_state_completes_it() {
+fn sender_whose_entries_every_node_has_lost_is_named_and_blocks_no_other() {
     let mut network = Network::start(4, set_minimal_age);
     let pruned = publish_update(&network.nodes[0], "subject=pruned");
     for node in &network.nodes {
@@ -264,6 +382,33 @@ fn federation_that_has_pruned_its_history_before_it_had_a_state_completes_it() {
     for node in &network.nodes {
         node.wait_for_status("/v1/state", 200);
         assert_eq!(read_state(node, ""), std::slice::from_ref(&retained));
+        assert_eq!(node.get("/v1/state").expect_status(200).headers()["nuhaven-incomplete"], "node-0000");
+        assert!(
+            !node.get("/v1/state?sender=node-0001").expect_status(200).headers().contains_key("nuhaven-incomplete")
+        );
+    }
+    publish_update(&network.nodes[0], "subject=added");
+}
+
+#[test]
+fn sender_whose_updates_only_its_own_node_has_kept_is_named() {
+    let mut network = Network::start(5, set_minimal_age);
+    let closure = publish_update(&network.nodes[0], "subject=road/9");
+    for node in &network.nodes {
+        node.wait_for_delivery(&closure);
+        wait_until_pruned(node);
+    }
+    network.nodes[1..].iter_mut().for_each(Node::stop);
+    network.nodes[1..].iter().for_each(|node| node.file_system.remove_all_files());
+    network.start_stopped_nodes();
+    for node in &network.nodes[1..] {
+        // The sender's outbox may still serve the update.
+        wait_until("the entry or the sender's name", || {
+            let response = node.get("/v1/state").send().unwrap();
+            response.status() == 200
+                && (response.headers().get("nuhaven-incomplete").is_some_and(|names| names == "node-0000")
+                    || response.text().unwrap().contains(&closure))
+        });
     }
 }
 

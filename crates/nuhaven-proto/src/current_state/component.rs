@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
+use super::barrier::Barrier;
 use super::fetch::{Fetch, FetchContext};
-use super::limit::{OwnChange, OwnUsage};
+use super::own_reports::OwnReports;
+use super::own_share::{OwnChange, OwnShare, ShareQuery};
 use super::server::Server;
 use super::{StateJob, StateJobResult, StatePacket, StateSize, StateStore};
 use crate::config::Limits;
 use crate::flow::Timer;
 use crate::message::Header;
 use crate::recorded::RecordedUpdates;
-use crate::roster::{Roster, RosterHash, RosterHistory};
+use crate::roster::{RosterHash, RosterHistory};
 use crate::sample::Samples;
-use crate::types::{MemberId, Now, Slot};
+use crate::types::{MemberId, MessageId, MessageRef, Slot};
 use crate::verify::Verifier;
 
 /// Computing the lag takes time linear in the number of chains.
@@ -23,7 +25,11 @@ pub struct CurrentState {
     store: Box<dyn StateStore>,
     /// The current roster and the highest missing version of those that the store has.
     roster_versions: (RosterHash, Option<u16>),
-    own_usage: OwnUsage,
+    own_share: OwnShare,
+    /// For the last gap of this member, and of any.
+    own_barrier: Barrier,
+    gap_barrier: Barrier,
+    own_reports: OwnReports,
     fetch: Fetch,
     server: Server,
     lag_timer: Timer,
@@ -44,31 +50,76 @@ impl CurrentState {
     ) -> Self {
         store.set_rosters(rosters);
         let (roster_versions, fetch) = (get_versions(rosters), Fetch::new(verifier, nonce, is_log_empty));
-        let (own_usage, server, lag_timer) = Default::default();
-        Self { member_id, store, roster_versions, own_usage, fetch, server, lag_timer }
+        let (own_share, own_barrier, gap_barrier, own_reports, server, lag_timer) = Default::default();
+        Self {
+            member_id,
+            store,
+            roster_versions,
+            own_share,
+            own_barrier,
+            gap_barrier,
+            own_reports,
+            fetch,
+            server,
+            lag_timer,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
         self.fetch.is_idle() && self.server.is_idle()
     }
 
-    pub fn handle_own_delivery(&mut self, header: &Header) {
-        self.own_usage.handle_delivery(self.store.as_ref(), header);
+    /// `batch` has the record of the delivery.
+    pub fn handle_own_delivery(&mut self, header: &Header, batch: u64) {
+        if !self.own_share.handle_delivery(self.store.as_ref(), header) {
+            self.own_barrier.raise_batch(batch);
+        }
     }
 
-    /// Fails with the present size and the limit if `change` does not fit. `list_unsaved` returns the changes in the outbox.
+    /// `batch` has the record of a gap of `sender`.
+    pub fn handle_gap(&mut self, sender: MemberId, batch: u64) {
+        self.gap_barrier.raise_batch(batch);
+        if sender == self.member_id {
+            self.own_barrier.raise_batch(batch);
+            self.own_share.discard_projections();
+        }
+    }
+
+    pub fn update_barriers(&mut self, durable_batch: u64) {
+        self.own_barrier.update_position(self.store.as_ref(), durable_batch);
+        self.gap_barrier.update_position(self.store.as_ref(), durable_batch);
+    }
+
+    /// Returns whether an id that the store lacks may name an entry that this node has yet to fetch.
+    pub fn poll_fetching(&self) -> bool {
+        !self.gap_barrier.poll_passed(self.store.as_ref()) || self.store.is_fetching()
+    }
+
+    pub fn find_by_id(&self, id: MessageId) -> Option<MessageRef> {
+        self.store.find_by_id(id)
+    }
+
+    pub fn is_fetching_own_entries(&self) -> bool {
+        self.store.get_missing_range(self.member_id).is_some()
+    }
+
+    /// Returns whether this member's entries are complete, or as complete as the other members can make them.
+    pub fn poll_own_entries(&self, is_history_known: bool) -> bool {
+        is_history_known && self.own_barrier.poll_passed(self.store.as_ref()) && !self.is_fetching_own_entries()
+    }
+
+    /// Fails with the present size and the limit if the change does not fit. `list_unsaved` returns the changes of the stage.
     pub fn check_own_change(
         &mut self,
-        now: Now,
-        roster: &Roster,
-        change: &OwnChange,
+        query: ShareQuery<'_>,
         list_unsaved: impl FnOnce() -> Vec<OwnChange>,
     ) -> Result<(), (StateSize, StateSize)> {
-        self.own_usage.check_change(now, self.store.as_ref(), (roster, self.member_id), change, list_unsaved)
+        self.own_share.check_change(self.store.as_ref(), self.member_id, query, list_unsaved)
     }
 
-    pub fn record_own_change(&mut self, change: OwnChange) {
-        self.own_usage.record_change(change);
+    /// Call it for each update that is accepted unsigned, and for each that is signed.
+    pub fn record_own_change(&mut self, now: Duration, change: OwnChange) {
+        self.own_share.record_change(now, self.store.as_ref(), self.member_id, change);
     }
 
     pub fn handle_packet(&mut self, rosters: &RosterHistory, peer: MemberId, packet: StatePacket) {
@@ -86,6 +137,7 @@ impl CurrentState {
     ) -> Option<(MemberId, StatePacket)> {
         let StateJobResult::Answered(reply) = result else {
             self.fetch.handle_applied();
+            self.own_share.discard_projections();
             return None;
         };
         let ((peer, nonce), reply) = self.server.finish_request().zip(reply)?;
@@ -107,6 +159,13 @@ impl CurrentState {
         }
     }
 
+    /// `heads` are the undelivered heads that their senders report as delivered, each with whether an honest member has voted for it.
+    pub fn check_own_reports(&mut self, now: Duration, is_ready: bool, heads: impl Iterator<Item = (Slot, bool)>) {
+        if self.own_reports.poll_check(now, is_ready) {
+            self.store.set_unconfirmed_senders(self.own_reports.list_unconfirmed(now, heads));
+        }
+    }
+
     /// Returns whether [`Self::handle_lag`] is due.
     pub fn poll_lag_check(&mut self, now: Duration) -> bool {
         self.lag_timer.try_fire(now, LAG_CHECK_INTERVAL)
@@ -123,9 +182,15 @@ impl CurrentState {
         self.fetch.prefetch.update_cycle(now, lag, targets, recorded);
     }
 
-    /// The roster must be confirmed. Missing ranges wait for `is_ready`, because each further gap would extend them.
+    /// The roster must be confirmed. Other senders' missing ranges wait for `is_ready`, because each further gap would extend them.
     pub fn advance_fetch(&mut self, now: Duration, is_ready: bool, samples: &Samples) {
-        self.fetch.advance_round(&mut FetchContext { now, is_ready, store: self.store.as_mut(), samples });
+        self.fetch.advance_round(&mut FetchContext {
+            now,
+            member_id: self.member_id,
+            is_ready,
+            store: self.store.as_mut(),
+            samples,
+        });
     }
 
     /// Returns the requests of the fetch, and starts the answer to the next one of a member.

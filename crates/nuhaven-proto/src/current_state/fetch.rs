@@ -19,6 +19,10 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 /// The rest of the sample is asked if the committee has not decided within this time. A round without progress is
 /// followed by a pause of the same length.
 const COMMITTEE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A sender whose rounds have failed for this long at a ready node counts as partial, so that it blocks no answer.
+const OVERDUE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause between rounds for partial senders doubles up to this. Such a round can cost 6 MB of listings.
+const MAX_RETRY_PAUSE: Duration = Duration::from_mins(10);
 /// Bounds the time that counting takes from the engine thread.
 const COUNT_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PARALLEL_PULLS: usize = 8;
@@ -27,6 +31,7 @@ const MAX_ROUND_BYTES: u64 = 4 << 20;
 
 pub struct FetchContext<'a> {
     pub now: Duration,
+    pub member_id: MemberId,
     pub is_ready: bool,
     pub store: &'a mut dyn StateStore,
     pub samples: &'a Samples,
@@ -35,8 +40,14 @@ pub struct FetchContext<'a> {
 pub struct Fetch {
     verifier: Box<dyn Verifier>,
     pub prefetch: Prefetch,
-    /// Those of the round, if it belongs to the prefetch.
-    prefetch_ranges: Vec<MissingRange>,
+    /// Those of the round.
+    kind: RoundKind,
+    ranges: Vec<MissingRange>,
+    /// When each missing sender's first round without a proof has started.
+    failure_times: BTreeMap<MemberId, Duration>,
+    /// The time of the next round for partial senders, and the pause after it.
+    retry_time: Duration,
+    retry_pause: Duration,
     phase: Phase,
     /// Identifies the round.
     nonce: u32,
@@ -47,6 +58,16 @@ pub struct Fetch {
     failed_sources: BTreeSet<MemberId>,
     /// The requests to send, each with its nonce.
     pub requests: Vec<(MemberId, u32, StateRequest)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RoundKind {
+    /// For this member's own missing entries, for which its updates wait.
+    Own,
+    Prefetch,
+    Missing,
+    /// For partial senders.
+    Retry,
 }
 
 enum Phase {
@@ -60,11 +81,12 @@ enum Phase {
 struct Query {
     ranges: Vec<MissingRange>,
     start_time: Duration,
+    overdue_senders: BTreeSet<MemberId>,
     /// The members that were asked, with their listings once they have answered.
     replies: BTreeMap<MemberId, Option<Vec<Option<Listing>>>>,
     count_timer: Timer,
     /// The number of listings at the last count, and its decision, for each range.
-    counts: Vec<(usize, Option<Decision>)>,
+    counts: Vec<(Option<usize>, Option<Decision>)>,
 }
 
 struct Pulls {
@@ -85,7 +107,11 @@ impl Fetch {
         Self {
             verifier,
             prefetch: Prefetch::new(is_log_empty),
-            prefetch_ranges: Vec::new(),
+            kind: RoundKind::Missing,
+            ranges: Vec::new(),
+            failure_times: BTreeMap::new(),
+            retry_time: Duration::ZERO,
+            retry_pause: COMMITTEE_TIMEOUT,
             phase: Phase::Idle(Duration::ZERO),
             nonce,
             timeout: MIN_TIMEOUT,
@@ -141,6 +167,9 @@ impl Fetch {
     }
 
     pub fn advance_round(&mut self, context: &mut FetchContext<'_>) {
+        if !context.is_ready {
+            self.failure_times.clear();
+        }
         self.phase = match std::mem::replace(&mut self.phase, Phase::Applying) {
             Phase::Idle(end_time) if context.now >= end_time => self.start_round(context),
             Phase::Listing(query) => self.advance_query(context, query),
@@ -149,22 +178,49 @@ impl Fetch {
         };
     }
 
+    fn select_ranges(&mut self, context: &FetchContext<'_>) -> (RoundKind, Vec<MissingRange>) {
+        let list_ranges = |completeness| context.store.list_ranges(completeness, self.next_sender, MAX_QUERY_RANGES);
+        // The own range yields after a round without progress, so that it delays no other.
+        let has_own_failed = self.kind == RoundKind::Own && self.timeout > MIN_TIMEOUT;
+        if let Some(range) = context.store.get_missing_range(context.member_id).filter(|_| !has_own_failed) {
+            return (RoundKind::Own, vec![range]);
+        }
+        let ranges = self.prefetch.list_ranges(self.next_sender, MAX_QUERY_RANGES);
+        if !ranges.is_empty() || !context.is_ready {
+            return (RoundKind::Prefetch, ranges);
+        }
+        let ranges = list_ranges(Completeness::Missing);
+        if !ranges.is_empty() {
+            return (RoundKind::Missing, ranges);
+        }
+        self.failure_times.clear();
+        let ranges = list_ranges(Completeness::Partial);
+        if ranges.is_empty() {
+            (self.retry_time, self.retry_pause) = (Duration::ZERO, COMMITTEE_TIMEOUT);
+        }
+        (RoundKind::Retry, if context.now >= self.retry_time { ranges } else { Vec::new() })
+    }
+
     fn start_round(&mut self, context: &mut FetchContext<'_>) -> Phase {
-        self.prefetch_ranges = self.prefetch.list_ranges(self.next_sender, MAX_QUERY_RANGES);
-        let ranges = if self.prefetch_ranges.is_empty() && context.is_ready {
-            context.store.list_missing_ranges(self.next_sender, MAX_QUERY_RANGES)
-        } else {
-            self.prefetch_ranges.clone()
-        };
-        let Some(last_range) = ranges.last() else {
+        (self.kind, self.ranges) = self.select_ranges(context);
+        let Some(last_range) = self.ranges.last() else {
             self.failed_sources.clear();
             return Phase::Idle(context.now + COUNT_INTERVAL);
         };
-        self.next_sender = MemberId(last_range.first.sender.0.wrapping_add(1));
+        if self.kind != RoundKind::Own {
+            self.next_sender = MemberId(last_range.first.sender.0.wrapping_add(1));
+        }
         self.nonce = self.nonce.wrapping_add(1);
-        let counts = ranges.iter().map(|_| (0, None)).collect();
+        // This member's updates rely on its entries, so it settles for a part of them only after a proof of their loss.
+        let is_overdue = |&sender: &MemberId| {
+            self.kind == RoundKind::Missing
+                && sender != context.member_id
+                && context.now >= *self.failure_times.entry(sender).or_insert(context.now) + OVERDUE_TIMEOUT
+        };
+        let overdue_senders = self.ranges.iter().map(|range| range.first.sender).filter(is_overdue).collect();
+        let (ranges, counts) = (self.ranges.clone(), self.ranges.iter().map(|_| (None, None)).collect());
         let (start_time, replies, count_timer) = (context.now, BTreeMap::new(), Timer::default());
-        self.advance_query(context, Query { ranges, start_time, replies, count_timer, counts })
+        self.advance_query(context, Query { ranges, start_time, overdue_senders, replies, count_timer, counts })
     }
 
     fn advance_query(&mut self, context: &mut FetchContext<'_>, mut query: Query) -> Phase {
@@ -173,9 +229,13 @@ impl Fetch {
         if !query.count_timer.try_fire(context.now, COUNT_INTERVAL) && !has_all_replies {
             return Phase::Listing(query);
         }
+        if self.kind == RoundKind::Retry && !context.store.list_ranges(Completeness::Missing, MemberId(0), 1).is_empty()
+        {
+            return Phase::Idle(Duration::ZERO);
+        }
         let is_committee_late = age >= COMMITTEE_TIMEOUT;
-        let is_log_behind = query.count_listings(context, !self.prefetch_ranges.is_empty());
-        let is_decided = |(_, decision): &(usize, Option<Decision>)| {
+        let is_log_behind = query.count_listings(context, self.kind == RoundKind::Prefetch);
+        let is_decided = |(_, decision): &(_, Option<Decision>)| {
             decision.as_ref().is_some_and(|decision| !decision.is_contested || is_committee_late)
         };
         if query.counts.iter().all(is_decided) || has_all_replies && !is_log_behind || age >= self.timeout {
@@ -202,9 +262,17 @@ impl Fetch {
         if !pulls.running.is_empty() {
             return Phase::Pulling(pulls);
         }
-        let (ranges, is_prefetch) = (pulls.into_fetched_ranges(), !self.prefetch_ranges.is_empty());
-        if is_prefetch {
-            self.prefetch.finish_round(context.now, &self.prefetch_ranges, &ranges);
+        let (ranges, is_prefetch) = (pulls.into_fetched_ranges(), self.kind == RoundKind::Prefetch);
+        match self.kind {
+            RoundKind::Prefetch => self.prefetch.finish_round(context.now, &self.ranges, &ranges),
+            RoundKind::Retry if ranges.iter().all(|range| range.is_partial) => {
+                self.retry_time = context.now + self.retry_pause;
+                self.retry_pause = MAX_RETRY_PAUSE.min(2 * self.retry_pause);
+            }
+            _ => {
+                let proven = ranges.iter().filter(|fetched| !fetched.is_partial);
+                proven.for_each(|fetched| _ = self.failure_times.remove(&fetched.range.first.sender));
+            }
         }
         if ranges.is_empty() {
             self.timeout = MAX_TIMEOUT.min(2 * self.timeout);
@@ -230,8 +298,9 @@ impl Query {
             let (listings, early): (Vec<_>, Vec<_>) =
                 listings.partition(|(_, listing)| is_prefetch || listing.end <= end);
             is_log_behind |= !early.is_empty();
-            if std::mem::replace(listing_count, listings.len()) != listings.len() {
-                *decision = decide_range(context.samples, range, listing_size, &listings);
+            if listing_count.replace(listings.len()) != Some(listings.len()) {
+                let is_overdue = self.overdue_senders.contains(&range.first.sender);
+                *decision = decide_range(context.samples, range, listing_size, &listings, is_overdue);
             }
         }
         is_log_behind

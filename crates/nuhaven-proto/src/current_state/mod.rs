@@ -4,24 +4,31 @@
 //! | Module | Job |
 //! |---|---|
 //! | `component` | Takes the engine's inputs |
-//! | `limit` | Each member's share of the state, which its own node enforces |
+//! | `limit`, `own_share` | Each member's share of the state, and how its own node enforces it |
+//! | `own_reports` | Finds the members whose own updates nobody else has |
+//! | `barrier` | Waits for the store to apply a gap |
 //! | `fetch`, `tally` | Fetches the entries that a gap has skipped, and counts the sample's listings of them |
 //! | `prefetch` | Plans the fetch of the entries in a backlog, before their records |
 //! | `server` | Queues the requests of other members' fetches |
 
+mod barrier;
 mod component;
 mod fetch;
 mod limit;
+mod own_reports;
+mod own_share;
 mod prefetch;
 mod server;
 mod tally;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 pub(crate) use component::CurrentState;
-pub(crate) use limit::OwnChange;
-pub use limit::{StateSize, compute_limit};
+pub use limit::{Ceilings, StateSize, compute_limit};
+pub(crate) use own_share::{OwnChange, ShareQuery, Stage};
 use serde::{Deserialize, Serialize};
 
 use crate::message::Message;
@@ -40,11 +47,36 @@ pub trait StateStore: Send {
     /// It must precede the deliveries of each added version.
     fn set_rosters(&mut self, rosters: &RosterHistory);
 
+    /// Sets the members that report own updates which this node lacks and nobody confirms. Answers name them.
+    fn set_unconfirmed_senders(&mut self, senders: BTreeSet<MemberId>);
+
+    /// Returns the end of the durable log.
+    fn get_end_position(&self) -> u64;
+
+    /// Returns whether the log is applied up to `position`. If not, the store catches up at once.
+    fn poll_position(&self, position: u64) -> bool;
+
+    /// Returns whether a sender's entries are missing, and not known to be lost.
+    fn is_fetching(&self) -> bool;
+
+    /// It takes time linear in the number of entries.
+    fn find_by_id(&self, id: MessageId) -> Option<MessageRef>;
+
+    /// Returns the last update of `sender` with a subject that this process has applied.
+    fn get_applied_seq(&self, sender: MemberId) -> Seq;
+
+    /// Returns that of an entry, unless it has expired at `unix_micros`.
+    fn find_payload_size(&self, sender: MemberId, unix_micros: u64, subject: &str) -> Option<u64>;
+
     /// Returns the entries of `sender` that have not expired at `unix_micros`.
     fn read_usage(&self, sender: MemberId, unix_micros: u64, subjects: &[&str]) -> SenderUsage;
 
-    /// Lists the ranges of up to `max_count` incomplete senders, from `first_sender` on and then from the first member.
-    fn list_missing_ranges(&self, first_sender: MemberId, max_count: usize) -> Vec<MissingRange>;
+    /// Returns the next range of `sender` if it is [`Completeness::Missing`].
+    fn get_missing_range(&self, sender: MemberId) -> Option<MissingRange>;
+
+    /// Lists the next ranges of up to `max_count` senders with `completeness`, from `first_sender` on and then from the
+    /// first member.
+    fn list_ranges(&self, completeness: Completeness, first_sender: MemberId, max_count: usize) -> Vec<MissingRange>;
 
     /// Returns the highest original of `sender` in the durable log. A job that starts later applies the log at least that far.
     fn get_durable_end(&self, sender: MemberId) -> Seq;
@@ -58,8 +90,6 @@ pub trait StateStore: Send {
 
 #[derive(Debug, Default)]
 pub struct SenderUsage {
-    /// The last update with a subject that this process has applied.
-    pub last_seq: Seq,
     pub size: StateSize,
     /// For each of the requested subjects.
     pub payload_sizes: Vec<Option<u64>>,
@@ -97,7 +127,7 @@ pub struct FetchedRange {
     pub entries: Vec<MessageRef>,
     /// The verified originals of those that the store has lacked.
     pub messages: Vec<Message>,
-    /// Too few members have the range, so these are only the entries that enough of them still hold.
+    /// Too few members have the range, so these are only the entries that enough of them still hold, and others may exist.
     pub is_partial: bool,
 }
 
@@ -140,7 +170,7 @@ pub struct Listing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Completeness {
     Complete,
-    /// See [`FetchedRange::is_partial`].
+    /// The responder has found too few holders of the range, or has refused an update at the sender's ceiling.
     Partial,
     /// The responder is fetching the range too.
     Missing,

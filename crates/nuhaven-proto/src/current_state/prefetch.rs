@@ -56,7 +56,7 @@ impl Prefetch {
         }
     }
 
-    /// Like [`super::StateStore::list_missing_ranges`].
+    /// Like [`super::StateStore::list_ranges`].
     pub fn list_ranges(&self, first_sender: MemberId, max_count: usize) -> Vec<MissingRange> {
         let senders = self.ranges.range(first_sender..).chain(self.ranges.range(..first_sender));
         senders.filter_map(|(_, ranges)| ranges.last().copied()).take(max_count).collect()

@@ -1,6 +1,6 @@
 //! Decides the entries of a range from the listings of the sample.
 //!
-//! After a range is recorded, an honest member's entries in it only disappear. An entry that an honest member lists was
+//! Once a range is complete, an honest member's entries in it only disappear. An entry that an honest member lists was
 //! therefore delivered, and not replaced before `min_end`. One that an honest member omits was replaced before its `end`.
 
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ pub struct Decision {
     /// Each with the members that list it.
     pub entries: BTreeMap<ListedEntry, Vec<MemberId>>,
     pub is_partial: bool,
-    /// Further listings may decide the entry after `last`.
+    /// Further listings may decide another entry.
     pub is_contested: bool,
 }
 
@@ -40,22 +40,62 @@ pub fn is_valid_listing(listing: &Listing, range: &MissingRange, listing_size: u
         && listing.entries.iter().all(|entry| (range.first.seq..=range.last).contains(&entry.seq))
 }
 
-/// Returns `None` if the listings decide no part of `range`. They must be valid, and end within the durable log.
+/// Returns `None` if the listings decide no part of `range`. They must be valid, and end within the durable log. With
+/// `is_overdue`, it does not wait for the members that may have the range.
 pub fn decide_range(
     samples: &Samples,
     range: &MissingRange,
     listing_size: usize,
     listings: &[(Voter, &Listing)],
+    is_overdue: bool,
 ) -> Option<Decision> {
-    let has_range = |(_, listing): &&(Voter, &Listing)| listing.completeness != Completeness::Missing;
-    let decision = count_listings(samples, range, listing_size, listings.iter().filter(has_range).copied());
+    let complete = listings.iter().copied().filter(|(_, listing)| listing.completeness == Completeness::Complete);
     // The other members are then too few to prove anything, so a wait would not end.
-    let lacking_count = listings.iter().filter(|(_, listing)| listing.completeness != Completeness::Complete).count();
+    let lacking_count = listings.len() - complete.clone().count();
     let is_lost = lacking_count + usize::from(samples.current().thresholds.feedback_threshold) > samples.voters().len();
-    decision.or_else(|| {
-        let decision = is_lost.then(|| count_listings(samples, range, listing_size, listings.iter().copied()))??;
-        Some(Decision { is_partial: true, ..decision })
-    })
+    count_listings(samples, range, listing_size, complete)
+        .or_else(|| (is_lost || is_overdue).then(|| collect_held_entries(samples, range, listing_size, listings)))
+}
+
+fn get_last(listing: &Listing, range: &MissingRange, listing_size: usize) -> Seq {
+    listing.entries.get(listing_size - 1).map_or(range.last, |entry| entry.seq)
+}
+
+fn group_listers<'a>(
+    listings: impl Iterator<Item = (Voter, &'a Listing)>,
+    last: Seq,
+) -> BTreeMap<ListedEntry, Vec<Voter>> {
+    let mut listers = BTreeMap::<ListedEntry, Vec<Voter>>::new();
+    for (voter, listing) in listings {
+        for entry in listing.entries.iter().take_while(|entry| entry.seq <= last) {
+            listers.entry(*entry).or_default().push(voter);
+        }
+    }
+    listers
+}
+
+/// Decides for the entries that an honest member still holds. No omission proves anything.
+fn collect_held_entries(
+    samples: &Samples,
+    range: &MissingRange,
+    listing_size: usize,
+    listings: &[(Voter, &Listing)],
+) -> Decision {
+    let mut extents =
+        Vec::from_iter(listings.iter().map(|&(voter, listing)| (get_last(listing, range, listing_size), voter)));
+    extents.sort_by_key(|&(last, _)| last);
+    // An empty listing covers the whole range, so the page ends where the listing of an honest holder does.
+    let mut count = Count::default();
+    let last = extents.into_iter().find_map(|(last, voter)| {
+        count = count.add_voter(voter);
+        count.has_honest_voter(samples).then_some(last)
+    });
+    let last = last.unwrap_or(range.last);
+    let held = group_listers(listings.iter().copied(), last).into_iter().filter(|(_, voters)| {
+        voters.iter().copied().fold(Count::default(), Count::add_voter).has_honest_voter(samples)
+    });
+    let entries = held.map(|(entry, voters)| (entry, voters.iter().map(|voter| voter.member).collect())).collect();
+    Decision { last, entries, is_partial: true, is_contested: true }
 }
 
 fn count_listings<'a>(
@@ -64,8 +104,8 @@ fn count_listings<'a>(
     listing_size: usize,
     listings: impl Iterator<Item = (Voter, &'a Listing)> + Clone,
 ) -> Option<Decision> {
-    let get_last = |listing: &Listing| listing.entries.get(listing_size - 1).map_or(range.last, |entry| entry.seq);
-    let mut extents = Vec::from_iter(listings.clone().map(|(voter, listing)| (get_last(listing), voter)));
+    let mut extents =
+        Vec::from_iter(listings.clone().map(|(voter, listing)| (get_last(listing, range, listing_size), voter)));
     extents.sort_by_key(|&(last, _)| std::cmp::Reverse(last));
     // For each end of a listing, in descending order, the voters whose listings reach it.
     let coverage = Vec::from_iter(extents.into_iter().scan(Count::default(), |count, (last, voter)| {
@@ -73,14 +113,8 @@ fn count_listings<'a>(
         Some((last, *count))
     }));
     let &(last, _) = coverage.iter().find(|(_, count)| count.has_honest_voter(samples))?;
-    let mut listers = BTreeMap::<ListedEntry, Vec<Voter>>::new();
-    for (voter, listing) in listings {
-        for entry in listing.entries.iter().take_while(|entry| entry.seq <= last) {
-            listers.entry(*entry).or_default().push(voter);
-        }
-    }
     let mut decision = Decision { last, entries: BTreeMap::new(), is_partial: false, is_contested: false };
-    for (entry, voters) in listers {
+    for (entry, voters) in group_listers(listings, last) {
         let listed = voters.iter().copied().fold(Count::default(), Count::add_voter);
         let (_, covering) = coverage[coverage.partition_point(|&(last, _)| last >= entry.seq) - 1];
         if listed.has_honest_voter(samples) {

@@ -38,17 +38,48 @@ fn create_listing(completeness: Completeness, messages: &[&Message]) -> Listing 
 struct EmptyStore {
     jobs: Sender<StateJob>,
     durable_end: Seq,
+    completeness: Completeness,
 }
 
 impl StateStore for EmptyStore {
     fn set_rosters(&mut self, _: &RosterHistory) {}
 
+    fn set_unconfirmed_senders(&mut self, _: BTreeSet<MemberId>) {}
+
+    fn get_end_position(&self) -> u64 {
+        0
+    }
+
+    fn poll_position(&self, _: u64) -> bool {
+        true
+    }
+
+    fn is_fetching(&self) -> bool {
+        self.completeness == Completeness::Missing
+    }
+
+    fn find_by_id(&self, _: MessageId) -> Option<MessageRef> {
+        None
+    }
+
+    fn get_applied_seq(&self, _: MemberId) -> Seq {
+        Seq(0)
+    }
+
+    fn find_payload_size(&self, _: MemberId, _: u64, _: &str) -> Option<u64> {
+        None
+    }
+
     fn read_usage(&self, _: MemberId, _: u64, _: &[&str]) -> SenderUsage {
         SenderUsage::default()
     }
 
-    fn list_missing_ranges(&self, _: MemberId, _: usize) -> Vec<MissingRange> {
-        vec![create_range()]
+    fn get_missing_range(&self, _: MemberId) -> Option<MissingRange> {
+        None
+    }
+
+    fn list_ranges(&self, completeness: Completeness, _: MemberId, _: usize) -> Vec<MissingRange> {
+        Vec::from_iter((completeness == self.completeness).then(create_range))
     }
 
     fn get_durable_end(&self, _: MemberId) -> Seq {
@@ -65,12 +96,13 @@ impl StateStore for EmptyStore {
 }
 
 fn run_fetch(respond: impl FnMut(usize, &StateRequest) -> Option<StateReply>) -> Option<FetchedRange> {
-    run_fetch_with_log(|_| Seq(0), respond).map(|(_, fetched)| fetched)
+    run_fetch_with_log(Completeness::Missing, |_| Seq(0), respond).map(|(_, fetched)| fetched)
 }
 
 /// Returns the end time and the result of the first successful round within a minute. `respond` gets the responder's rank
 /// in the sample.
 fn run_fetch_with_log(
+    completeness: Completeness,
     get_durable_end: impl Fn(Duration) -> Seq,
     mut respond: impl FnMut(usize, &StateRequest) -> Option<StateReply>,
 ) -> Option<(Duration, FetchedRange)> {
@@ -78,11 +110,17 @@ fn run_fetch_with_log(
     let samples = Samples::new(&create_key(0), rosters.current().roster());
     let ranks = BTreeMap::from_iter(samples.voters().iter().enumerate().map(|(rank, voter)| (voter.member, rank)));
     let (mut fetch, (sender, jobs)) = (Fetch::new(Box::new(BatchVerifier::new([0; 32])), 0, false), channel());
-    let mut store = EmptyStore { jobs: sender, durable_end: Seq(0) };
+    let mut store = EmptyStore { jobs: sender, durable_end: Seq(0), completeness };
     (0..600).find_map(|step| {
         let now = Duration::from_millis(100 * step);
         store.durable_end = get_durable_end(now);
-        fetch.advance_round(&mut FetchContext { now, is_ready: true, store: &mut store, samples: &samples });
+        fetch.advance_round(&mut FetchContext {
+            now,
+            member_id: MemberId(0),
+            is_ready: true,
+            store: &mut store,
+            samples: &samples,
+        });
         for (peer, nonce, request) in std::mem::take(&mut fetch.requests) {
             respond(ranks[&peer], &request)
                 .into_iter()
@@ -134,24 +172,60 @@ fn hostile_fifth_of_the_sample_cannot_add_omit_or_alter_an_entry() {
 fn listings_count_only_from_members_that_have_the_range_and_are_not_ahead() {
     let entry = sign_entry(1, "closed");
     let run = |create_other: &dyn Fn(usize) -> Option<Listing>| {
-        run_fetch(|rank, request| match rank % 10 {
-            0 => answer_request(request, create_listing(Completeness::Complete, &[&entry]), &[&entry]),
-            _ => answer_request(request, create_other(rank)?, &[]),
-        })
+        let result = run_fetch_with_log(
+            Completeness::Missing,
+            |_| Seq(0),
+            |rank, request| match rank % 10 {
+                0 => answer_request(request, create_listing(Completeness::Complete, &[&entry]), &[&entry]),
+                _ => answer_request(request, create_other(rank)?, &[]),
+            },
+        );
+        let (end_time, fetched) = result.unwrap();
+        assert!(fetched.is_partial && fetched.entries.is_empty());
+        end_time
     };
     let ahead = Listing { end: Seq(u64::MAX), ..create_listing(Completeness::Complete, &[]) };
-    assert!(run(&|_| Some(ahead.clone())).is_none());
+    assert!(run(&|_| Some(ahead.clone())) > Duration::from_secs(30));
     // The silent members may have the range.
-    assert!(run(&|rank| (rank % 2 == 1).then(|| create_listing(Completeness::Missing, &[]))).is_none());
-    let fetched = run(&|_| Some(create_listing(Completeness::Missing, &[]))).unwrap();
-    assert!(fetched.is_partial && fetched.entries.is_empty());
+    assert!(run(&|rank| (rank % 2 == 1).then(|| create_listing(Completeness::Missing, &[]))) > Duration::from_secs(30));
+    for completeness in [Completeness::Missing, Completeness::Partial] {
+        assert!(run(&|_| Some(create_listing(completeness, &[]))) < Duration::from_secs(2));
+    }
+}
+
+#[test]
+fn partial_page_ends_with_the_listings_of_the_holders() {
+    let messages = Vec::from_iter((1..=MAX_LISTED_ENTRIES as u32).map(|index| sign_entry(index, "closed")));
+    let fetched = run_fetch(|rank, request| match (rank % 2, request) {
+        (0, StateRequest::Pull(references)) => {
+            let requested = messages.iter().filter(|message| references.contains(&message.header().reference()));
+            Some(StateReply::Messages(requested.map(|message| message.bytes().clone()).collect()))
+        }
+        (0, _) => answer_request(request, create_listing(Completeness::Partial, &Vec::from_iter(&messages)), &[]),
+        _ => answer_request(request, create_listing(Completeness::Missing, &[]), &[]),
+    });
+    let FetchedRange { last, messages: pulled, is_partial, .. } = fetched.unwrap();
+    assert_eq!((last, is_partial), (messages.last().unwrap().header().slot().seq, true));
+    assert_eq!(pulled, messages);
+}
+
+#[test]
+fn partial_sender_is_fetched_again() {
+    let entry = sign_entry(1, "closed");
+    let result = run_fetch_with_log(
+        Completeness::Partial,
+        |_| Seq(0),
+        |_, request| answer_request(request, create_listing(Completeness::Complete, &[&entry]), &[&entry]),
+    );
+    let (_, FetchedRange { messages, is_partial, .. }) = result.unwrap();
+    assert_eq!((messages, is_partial), (vec![entry], false));
 }
 
 #[test]
 fn omission_is_applied_when_the_durable_log_reaches_the_honest_listings() {
     let (listed_end, sync_time) = (create_slot(SENDER, 1, 905).seq, Duration::from_secs(3));
     let get_durable_end = |now| if now < sync_time { Seq(listed_end.0 - 1) } else { listed_end };
-    let result = run_fetch_with_log(get_durable_end, |rank, request| {
+    let result = run_fetch_with_log(Completeness::Missing, get_durable_end, |rank, request| {
         let end = if rank % 5 == 0 { Seq(u64::MAX) } else { listed_end };
         answer_request(request, Listing { end, ..create_listing(Completeness::Complete, &[]) }, &[])
     });
@@ -165,4 +239,14 @@ fn limits_are_shares_of_one_total() {
         [4, 3000].map(create_roster).map(|roster| compute_limit(&roster, &Reservations::new(&roster), MemberId(1)));
     let expected = [(125_000, 256 << 20), (166, 1_431_395)];
     assert_eq!(limits, expected.map(|(entry_count, payload_bytes)| StateSize { entry_count, payload_bytes }));
+}
+
+#[test]
+fn failure_causes_are_stored_as_variants_that_release_0_9_0_decodes() {
+    use crate::storage::FailureCause::*;
+    for cause in [StateFull, StateIncomplete, Revoked, LostLink(MessageId([7; _])), Overtaken] {
+        let bytes = postcard::to_allocvec(&cause).unwrap();
+        assert!(matches!((bytes[0], bytes.len()), (1, 33) | (3, 1)), "{cause:?}: {bytes:?}");
+        assert_eq!(postcard::from_bytes(&bytes), Ok(cause));
+    }
 }

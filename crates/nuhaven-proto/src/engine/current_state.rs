@@ -3,8 +3,9 @@
 use rand::RngExt;
 
 use super::{Engine, NodeState, OutboxEntry, PublishError, PublishRequest, UpdateState};
-use crate::current_state::{CurrentState, OwnChange, StateJobResult, StatePacket, StateStore};
+use crate::current_state::{CurrentState, OwnChange, ShareQuery, Stage, StateJobResult, StatePacket, StateStore};
 use crate::flow::Allowances;
+use crate::storage::Record;
 use crate::types::{Class, MemberId, Transmit};
 use crate::verify::Verifier;
 use crate::wire::Packet;
@@ -47,9 +48,17 @@ impl Engine {
         let lag = is_lag_due.then(|| self.get_status().lag);
         let (Some(state), broadcast) = (&mut self.current_state, &self.broadcast) else { return };
         state.update_rosters(&self.rosters);
+        state.update_barriers(self.durability.last_durable());
         if let Some(lag) = lag {
             state.handle_lag(now, lag, broadcast.list_delivered_elsewhere(), broadcast.recorded());
         }
+        let own_claims =
+            self.binder.list_claims().filter(|&(member, chain, _)| member == chain.sender && member != self.member_id);
+        let reported_heads = own_claims.filter_map(|(_, chain, ends)| {
+            let index = broadcast.frontier().get_next_index(chain);
+            (index < ends.delivered).then(|| (chain.with_index(index), index < broadcast.get_ends(chain).voted))
+        });
+        state.check_own_reports(now, is_ready, reported_heads);
         if can_fetch {
             state.advance_fetch(now, is_ready, broadcast.samples());
         }
@@ -61,17 +70,34 @@ impl Engine {
     /// Returns the effect of `request` on the current state, if it has one.
     pub(super) fn get_own_change(&self, request: &PublishRequest) -> Option<OwnChange> {
         self.current_state.as_ref()?;
-        OwnChange::new(request.attributes.decode(), request.payload.len(), self.now.unix_micros, false)
+        OwnChange::new(request.attributes.decode(), request.payload.len(), false)
     }
 
+    /// Refuses early what would fail when it is signed. A table that is being fetched may have ended entries.
     pub(super) fn check_state_limit(&mut self, change: Option<&OwnChange>) -> Result<(), PublishError> {
-        let Some((state, change)) = self.current_state.as_mut().zip(change) else { return Ok(()) };
-        let to_change = |OutboxEntry { status, attributes, payload_size, timestamp_micros, .. }| match status.state {
+        let state = change.and(self.current_state.as_mut()).filter(|state| !state.is_fetching_own_entries());
+        let Some((state, change)) = state.zip(change) else { return Ok(()) };
+        let to_change = |OutboxEntry { status, attributes, payload_size, .. }| match status.state {
             UpdateState::Failed(_) => None,
-            state => OwnChange::new(attributes.decode(), payload_size, timestamp_micros, state != UpdateState::Queued),
+            state => OwnChange::new(attributes.decode(), payload_size, state != UpdateState::Queued),
         };
         let list_unsaved = || self.publisher.list_entries().into_iter().filter_map(to_change).collect();
-        let result = state.check_own_change(self.now, self.rosters.current().roster(), change, list_unsaved);
-        result.map_err(|(size, limit)| PublishError::StateFull { size, limit })
+        let query =
+            ShareQuery { stage: Stage::Accepted, now: self.now, roster: self.rosters.current().roster(), change };
+        state.check_own_change(query, list_unsaved).map_err(|(size, limit)| PublishError::StateFull { size, limit })
+    }
+
+    /// Returns whether the store has this member's entries, apart from those of the updates since the last gap that it has
+    /// yet to apply. After a proven loss, the remaining entries count as complete.
+    pub fn is_own_state_complete(&self) -> bool {
+        self.current_state.as_ref().is_none_or(|state| state.poll_own_entries(self.is_history_known()))
+    }
+
+    /// Appends the record of a gap over slots or updates.
+    pub(super) fn append_gap_record(&mut self, sender: MemberId, record: Record<'_>) {
+        self.durability.log().append(record);
+        if let Some(state) = &mut self.current_state {
+            state.handle_gap(sender, self.durability.log().request_sync());
+        }
     }
 }

@@ -49,9 +49,8 @@ impl Engine {
             return Err(PublishError::QuotaExceeded { messages_per_second, bytes_per_second, retry_after });
         }
         let status = self.run_publisher(|publisher, context| publisher.accept_update(context, update))?;
-        if let Some((state, mut change)) = self.current_state.as_mut().zip(change) {
-            change.is_signed = status.reference.is_some();
-            state.record_own_change(change);
+        if let Some((state, change)) = self.current_state.as_mut().zip(change).filter(|_| status.reference.is_none()) {
+            state.record_own_change(now.monotonic, change);
         }
         self.usage.charge_quota(now.monotonic, self.member_id, &quota, size);
         self.timers.active_at = self.now.monotonic;
@@ -152,6 +151,7 @@ impl Engine {
             samples: self.broadcast.samples(),
             echo_window: self.broadcast.get_window(self.member_id),
             stability: &mut self.stability,
+            state: self.current_state.as_mut(),
             log: self.durability.log(),
             rng: &mut self.rng,
             can_keep_seq: &|origin_version| self.broadcast.can_keep_seq(origin_version),
@@ -166,7 +166,9 @@ impl Engine {
     pub(super) fn handle_own_delivery(&mut self, header: &Header) {
         self.run_publisher(|publisher, context| publisher.handle_delivery(context, header));
         self.handle_own_message(header);
-        self.current_state.iter_mut().for_each(|state| state.handle_own_delivery(header));
+        if let Some(state) = &mut self.current_state {
+            state.handle_own_delivery(header, self.durability.log().request_sync());
+        }
     }
 
     /// It must precede the record of the gap.

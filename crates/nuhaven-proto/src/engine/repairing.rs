@@ -489,7 +489,10 @@ impl Engine {
         if first.sender == self.member_id {
             self.handle_own_gap(gap);
         }
-        self.durability.log().append(last_origin.map_or(Record::Gap(gap), |origin| Record::CarrierGap(gap, origin)));
+        self.append_gap_record(
+            first.sender,
+            last_origin.map_or(Record::Gap(gap), |origin| Record::CarrierGap(gap, origin)),
+        );
         self.durability.hold_outputs().skipped_count += u64::from(gap.last.end() - gap.first_index);
         self.broadcast.skip_history(gap);
     }

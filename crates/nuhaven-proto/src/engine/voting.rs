@@ -210,7 +210,7 @@ impl Engine {
         if gap.last.sender == self.member_id {
             self.handle_own_gap(gap);
         }
-        self.durability.log().append(Record::UpdateGap(gap));
+        self.append_gap_record(gap.last.sender, Record::UpdateGap(gap));
     }
 
     fn append_delivery(&mut self, delivery: Delivery) {

@@ -140,4 +140,6 @@ pub enum PublishError {
         size.entry_count, size.payload_bytes, limit.entry_count, limit.payload_bytes
     )]
     StateFull { size: StateSize, limit: StateSize },
+    #[error("a link may name an entry of the current state that this node is still fetching")]
+    StateIncomplete,
 }

@@ -9,12 +9,14 @@
 //! | `adoption` | Makes the outbox continue from the result of a fence |
 //! | `signing` | Originals and carriers |
 //! | `flight`, `send_window` | How many slots are in the network |
+//! | `current_state` | The member's share of the state, and links to its entries |
 //! | `base` | The last stable update |
 //! | `legacy` | Imports the updates of log formats 1 to 5 |
 
 mod adoption;
 pub mod api;
 mod base;
+mod current_state;
 mod deletion;
 mod flight;
 mod keys;
@@ -41,6 +43,7 @@ use state::SenderState;
 
 use crate::broadcast::EvidenceSet;
 use crate::config::{Limits, Window};
+use crate::current_state::CurrentState;
 use crate::durability::{EntryKind, Log};
 use crate::fence::FenceStep;
 use crate::flow::Bucket;
@@ -69,6 +72,7 @@ pub struct Context<'a> {
     pub evidence: &'a EvidenceSet,
     pub samples: &'a Samples,
     pub stability: &'a mut Stability,
+    pub state: Option<&'a mut CurrentState>,
     pub log: &'a mut Log,
     pub rng: &'a mut ChaCha12Rng,
     /// Returns whether a carrier of the current roster version may keep the `seq` of an original of the given version.

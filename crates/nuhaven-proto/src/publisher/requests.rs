@@ -1,5 +1,6 @@
 //! Accepts, finds and deletes the updates of clients.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -99,7 +100,16 @@ impl Publisher {
         self.tip.map_or(Ok(()), |_| self.check_horizon(context.log, &update.request))?;
         // This refusal says that nothing was published, so it must follow that check.
         match update.unknown_link {
-            Some(id) if self.is_history_known && !context.is_recovering => return Err(PublishError::UnknownLink(id)),
+            Some(id) if self.is_history_known && !context.is_recovering => {
+                // The fetch may have ended since the caller has looked for the entry.
+                if !context.poll_state_fetching()
+                    && context.state.as_ref().is_none_or(|state| state.find_by_id(id).is_none())
+                {
+                    return Err(PublishError::UnknownLink(id));
+                } else if !update.may_queue {
+                    return Err(PublishError::StateIncomplete);
+                }
+            }
             Some(_) if !update.may_queue => return Err(PublishError::HistoryUnknown),
             _ => {}
         }
@@ -127,7 +137,9 @@ impl Publisher {
                 context.stability.request(context.now.monotonic, Subject::Update, link.slot);
             }
         }
-        let is_next = self.outbox.is_next_to_sign(&request, None) && self.can_sign(context);
+        let is_next = self.outbox.is_next_to_sign(&request, None)
+            && self.can_sign(context)
+            && self.poll_share(context, &request) == Poll::Ready(Ok(()));
         let links = is_next.then(|| self.poll_links(context, &request, None).ok()).flatten().flatten();
         let body = match links {
             Some(links) => Body::Signed(self.sign_original(context, &request, links, payload.clone())),

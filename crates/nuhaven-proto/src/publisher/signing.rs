@@ -1,5 +1,6 @@
 //! Gives each update a slot in the present term and roster version: a carrier if it is signed already, or else its original.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use super::api::FailureCause;
 use super::outbox::{Body, Number, Request};
 use super::requests::OVERLOAD_MEMORY;
 use super::{Context, Phase, Publisher};
+use crate::current_state::OwnChange;
 use crate::fence::MAX_CARRIER_CHAINS;
 use crate::keys::verify_signature;
 use crate::message::{CarrierDraft, Content, Draft, Header, Message, Prior};
@@ -82,7 +84,7 @@ impl Publisher {
         }
     }
 
-    /// Signs or fails a queued update. Returns false if it must wait for a link.
+    /// Signs or fails a queued update. Returns false if it must wait for a link or for the current state.
     fn try_sign(&mut self, context: &mut Context<'_>, number: Number) -> bool {
         let update = self.outbox.get(number);
         let (mut request, accepted_at) = (update.request().expect("it is queued").clone(), update.accepted_at);
@@ -90,8 +92,15 @@ impl Publisher {
         let links = match unknown_link {
             // It may name an update that this node has yet to get back from its peers.
             Some(_) if !self.is_history_known || context.is_recovering => return false,
+            Some(_) if context.poll_state_fetching() => self.limit_state_wait(accepted_at.unwrap_or_default()),
+            Some(_) if self.resolve_entry_links(context, number) => return true,
             Some(id) => Err(FailureCause::UnknownLink(id)),
-            None => self.poll_links(context, &request, Some(accepted_at.unwrap_or_default())),
+            None => match self.poll_share(context, &request) {
+                Poll::Pending => self.limit_state_wait(accepted_at.unwrap_or_default()),
+                Poll::Ready(result) => {
+                    result.and_then(|()| self.poll_links(context, &request, Some(accepted_at.unwrap_or_default())))
+                }
+            },
         };
         let payload = |links| self.outbox.read_payload(context.log, number).map(|payload| (links, payload));
         match links.transpose().map(|links| links.map(payload)) {
@@ -166,6 +175,9 @@ impl Publisher {
         self.record_slot(continuation, &header);
         self.flight.push_unsent(context.now.monotonic, header.reference());
         self.signed_count += 1;
+        if let Some((state, change)) = context.state.as_mut().zip(OwnChange::from_header(&header)) {
+            state.record_own_change(context.now.monotonic, change);
+        }
         header
     }
 
@@ -253,8 +265,16 @@ impl Publisher {
     fn sign_carrier(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
         let mut continuation = self.get_continuation(context).filter(|continuation| continuation.hold.is_none())?;
         let (number, header) = self.outbox.iter_signed(continuation.last_origin_seq).next()?;
-        if self.outbox.get(number).batch > durable_batch || self.is_awaiting_repair(context, number, header.reference())
+        let (original, update) = (header.reference(), self.outbox.get(number));
+        let is_revoked =
+            if update.is_saved { Poll::Ready(false) } else { self.poll_revocation(context.rosters, header) };
+        if update.batch > durable_batch || is_revoked.is_pending() || self.is_awaiting_repair(context, number, original)
         {
+            return None;
+        }
+        if is_revoked == Poll::Ready(true) {
+            self.drop_signed(context.log, FailureCause::Revoked, |other| other.slot() >= original.slot);
+            self.start_fence(context);
             return None;
         }
         continuation.carrier_chain_count += usize::from(continuation.last_slot.is_none());

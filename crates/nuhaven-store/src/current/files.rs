@@ -2,7 +2,8 @@
 //!
 //! A block is `data size | metadata size | checksum of the data | checksum of these and the metadata | data | metadata`,
 //! with four little-endian `u32` first. The metadata is a [`BlockHeader`] and then [`Change`] values, in `postcard`. The data
-//! has an [`EntryNotes`] and a message for each insertion. Every file but the last is synced.
+//! has an [`EntryNotes`] and a message for each insertion. Every file but the last is synced, and is closed by
+//! the block with which it has reached [`FILE_SIZE`].
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -78,6 +79,19 @@ impl BlockBuilder {
         self.add_data([prefix.into(), payload])
     }
 
+    /// Returns the bytes at `location` if this block has them.
+    pub fn read_location(&self, location: EntryLocation) -> Option<Bytes> {
+        let start = location.offset.checked_sub(self.offset + PREFIX_SIZE as u32);
+        let mut skipped_size = start.filter(|_| location.file_number == self.file_number)? as usize;
+        let mut bytes = Vec::with_capacity(location.size as usize);
+        for chunk in &self.data {
+            let suffix = chunk.get(skipped_size..).unwrap_or_default();
+            skipped_size = skipped_size.saturating_sub(chunk.len());
+            bytes.extend_from_slice(&suffix[..suffix.len().min(location.size as usize - bytes.len())]);
+        }
+        Some(bytes.into())
+    }
+
     /// Adds the concatenation of `chunks` without copying it.
     pub fn add_data(&mut self, chunks: impl IntoIterator<Item = Bytes>) -> EntryLocation {
         let (start, mut hasher) = (self.data_size, crc32fast::Hasher::new());
@@ -99,20 +113,26 @@ pub fn decode_entry(bytes: &Bytes) -> Option<(u64, Delivery)> {
     Some((position, Delivery { header: message.header().clone(), payload: Some(message.payload()), notes }))
 }
 
-/// Returns `None` if the range is missing or in an unreadable sector.
-pub fn read_range(
-    file_system: &dyn FileSystem,
-    file_number: u32,
-    range: Range<u64>,
-) -> Result<Option<Bytes>, StoreError> {
+/// Returns `None` if the range is missing.
+fn read_range(file_system: &dyn FileSystem, file_number: u32, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
     match file_system.read_range(FileId::State(file_number), range.clone()) {
         Ok(bytes) => Ok(Some(bytes)),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(None),
+        Err(error) => Err(StoreError::from_read(FileId::State(file_number), range.start, error)),
+    }
+}
+
+/// Returns `None` if the entry is missing, damaged or in an unreadable sector.
+pub fn read_location(file_system: &dyn FileSystem, location: EntryLocation) -> Result<Option<Bytes>, StoreError> {
+    let file = FileId::State(location.file_number);
+    match file_system.read_range(file, location.get_range()) {
+        Ok(bytes) => Ok(location.is_intact(&bytes).then_some(bytes)),
         Err(error)
             if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData) =>
         {
             Ok(None)
         }
-        Err(error) => Err(StoreError::from_read(FileId::State(file_number), range.start, error)),
+        Err(error) => Err(StoreError::from_read(file, location.offset.into(), error)),
     }
 }
 
@@ -122,16 +142,19 @@ pub struct Files {
     /// The cursors of the last block, and of the last synced one.
     pub written_cursor: Cursor,
     pub synced_cursor: Cursor,
+    pub has_failed_sync: bool,
 }
 
 impl Files {
     /// Replays the files, and removes an unfinished write. If one is damaged or missing, it removes all of them, and the
-    /// result is empty at `first_cursor`.
+    /// result is empty at `first_cursor`. A read error or another format is an error, and removes nothing.
     pub fn load(file_system: &dyn FileSystem, first_cursor: Cursor) -> Result<(Self, Table), StoreError> {
         let get_number = |(file, size)| if let FileId::State(number) = file { Some((number, size)) } else { None };
         let sizes = file_system.list_files()?.into_iter().filter_map(get_number).collect();
-        let (mut files, mut table) =
-            (Self { sizes, written_cursor: first_cursor, synced_cursor: first_cursor }, Table::default());
+        let (mut files, mut table) = (
+            Self { sizes, written_cursor: first_cursor, synced_cursor: first_cursor, has_failed_sync: false },
+            Table::default(),
+        );
         if !files.replay_files(file_system, &mut table)? {
             tracing::warn!("a file of the current state is damaged or missing; the state is built again");
             files.remove_all(file_system, first_cursor)?;
@@ -148,11 +171,14 @@ impl Files {
         for (&number, size) in &mut self.sizes {
             let (mut offset, is_last) = (0, number == last_number);
             while let Some((end_offset, metadata)) = read_block(file_system, number, offset..*size, is_last)? {
-                let Some(header) = apply_metadata(&metadata, table) else { return Ok(false) };
+                let header = apply_metadata(&metadata, table).ok_or_else(|| {
+                    let detail = format!("{} is not in state format {FORMAT_VERSION}", FileId::State(number));
+                    std::io::Error::new(ErrorKind::Unsupported, detail)
+                })?;
                 self.written_cursor = Cursor { tag: header.cursor.0, position: header.cursor.1 };
                 (offset, first_number) = (end_offset, Some(header.first_file_number));
             }
-            if offset < *size && !is_last {
+            if offset < FILE_SIZE.max(*size) && !is_last {
                 return Ok(false);
             } else if offset < *size {
                 file_system.truncate_file(FileId::State(number), offset)?;
@@ -207,7 +233,7 @@ impl Files {
     pub fn write_block(
         &mut self,
         file_system: &dyn FileSystem,
-        block: BlockBuilder,
+        block: &BlockBuilder,
         cursor: Cursor,
         first_file_number: u32,
     ) -> Result<(), StoreError> {
@@ -215,10 +241,11 @@ impl Files {
             BlockHeader { format_version: FORMAT_VERSION, cursor: (cursor.tag, cursor.position), first_file_number };
         let mut metadata = postcard::to_stdvec(&header).expect("the header has only numbers");
         metadata.extend_from_slice(&block.changes);
-        let fields = [block.data_size, metadata.len() as u32, block.data_hasher.finalize()].map(u32::to_le_bytes);
+        let fields =
+            [block.data_size, metadata.len() as u32, block.data_hasher.clone().finalize()].map(u32::to_le_bytes);
         let checksum = compute_checksum(fields.as_flattened(), &metadata);
         let prefix = Bytes::from([fields.as_flattened(), &checksum.to_le_bytes()].concat());
-        let chunks = Vec::from_iter([prefix].into_iter().chain(block.data).chain([metadata.into()]));
+        let chunks = Vec::from_iter([prefix].into_iter().chain(block.data.iter().cloned()).chain([metadata.into()]));
         file_system.write_chunks(FileId::State(block.file_number), block.offset.into(), &chunks)?;
         let size: usize = chunks.iter().map(Bytes::len).sum();
         self.sizes.insert(block.file_number, u64::from(block.offset) + size as u64);
@@ -228,8 +255,8 @@ impl Files {
 
     pub fn sync_last_file(&mut self, file_system: &dyn FileSystem) -> Result<(), StoreError> {
         if let Some((&number, _)) = self.sizes.last_key_value() {
-            file_system.sync_file(FileId::State(number))?;
-            file_system.sync_directory()?;
+            let result = file_system.sync_file(FileId::State(number)).and_then(|()| file_system.sync_directory());
+            result.inspect_err(|_| self.has_failed_sync = true)?;
         }
         self.synced_cursor = self.written_cursor;
         Ok(())

@@ -4,16 +4,18 @@
 //! |---|---|
 //! | `table`, `entries` | The index, in memory |
 //! | `files` | The changes of the index and the entries' messages, on disk |
-//! | `transaction`, `revocations` | The rules |
+//! | `transaction`, `revocations`, `missing` | The rules for records, rosters, and gaps with their fetches |
 //! | `overlay` | The entries that are ahead of the log |
-//! | `updater` | Reads the log, syncs and compacts |
-//! | `transitions` | What a filtered follower needs to learn that an entry has left its filter |
+//! | `updater`, `requests` | Reads the log, syncs and compacts on one thread, for which queries wait |
+//! | `transitions` | What a follower cannot derive from the records |
 //! | `peers` | The engine's view, and the answers to other members' fetches |
 
 mod entries;
 mod files;
+mod missing;
 mod overlay;
 mod peers;
+mod requests;
 mod revocations;
 mod table;
 mod transaction;
@@ -23,24 +25,39 @@ mod updater;
 use std::ops::Range;
 use std::sync::Arc;
 
-use files::{EntryLocation, decode_entry, read_range};
+use files::{EntryLocation, decode_entry, read_location};
+use nuhaven_proto::current_state::Completeness;
 use nuhaven_proto::roster::RosterHistory;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Slot};
 use parking_lot::Mutex;
 pub use peers::EngineStateStore;
+use requests::Requests;
 use table::IndexFilter;
 pub(crate) use table::Table;
+pub use transitions::RecordEffect;
 use updater::Updater;
 
-use crate::{Cursor, Delivery, EntryBody, FileId, Filter, ReadError, Reader, StoreError};
+use crate::{Cursor, Delivery, EntryBody, FileId, Filter, ReadError, Reader};
 
-/// Its methods apply the log first, so they can block on reads and writes.
+/// One thread writes it, with [`Self::apply_log`] and [`Self::run_job`]. Queries only read, and can block on that thread.
 #[derive(Clone)]
 pub struct CurrentState {
     reader: Reader,
-    rosters: Arc<Mutex<RosterHistory>>,
-    /// `None` until the files are loaded, and after a failed write. Only its holder changes the table.
+    member_id: MemberId,
+    /// With the number of their changes.
+    rosters: Arc<Mutex<(u64, RosterHistory)>>,
+    /// `None` until the files are loaded, and after a failed sync.
     updater: Arc<Mutex<Option<Updater>>>,
+    requests: Arc<Requests>,
+}
+
+/// A record that a follower needs although its filter excludes it, or that does not become the entry of its subject.
+#[derive(Debug, PartialEq, Eq)]
+pub struct RecordTransition {
+    pub range: Range<Cursor>,
+    /// The filter may admit the entry that the record has ended.
+    pub ends_entry: bool,
+    pub effect: RecordEffect,
 }
 
 /// An entry that a query has selected.
@@ -62,52 +79,90 @@ pub struct StateSelection {
     pub cursor: Cursor,
     /// By sender, and then in the sender's order.
     pub entries: Vec<SelectedEntry>,
-    /// The selected senders of which entries may be absent or outdated.
+    /// With `cursor`, it identifies the state that a follower continues.
+    pub generation: u64,
+    /// The selected senders whose entries are being fetched.
     pub incomplete_senders: Vec<MemberId>,
+    /// The selected senders of which entries are lost or refused, and may be absent or outdated.
+    pub partial_senders: Vec<MemberId>,
+    /// The table is behind the log, because its files cannot be read or written in time.
+    pub is_stalled: bool,
 }
 
 impl CurrentState {
-    /// Call it once for each store, before its flusher runs. If the files cannot be loaded, each later call tries again.
-    pub fn open(reader: &Reader, rosters: RosterHistory) -> Self {
-        let updater = Arc::new(Updater::load(reader).ok().into());
-        Self { reader: reader.clone(), rosters: Arc::new(rosters.into()), updater }
+    /// Call it once for each store, before its flusher runs. `member_id` is this node's. If the files cannot be loaded,
+    /// each [`Self::apply_log`] tries again.
+    pub fn open(reader: &Reader, member_id: MemberId, rosters: RosterHistory) -> Self {
+        let (updater, requests) =
+            (Arc::new(Updater::load(reader, member_id).ok().into()), Arc::new(Requests::new(None)));
+        Self { reader: reader.clone(), member_id, rosters: Arc::new((0, rosters).into()), updater, requests }
+    }
+
+    /// Lets queries wait for the end of the log. `wake_writer` must make another thread call [`Self::apply_log`].
+    pub fn with_writer(self, wake_writer: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { requests: Arc::new(Requests::new(Some(Box::new(wake_writer)))), ..self }
     }
 
     /// Runs `function` once the state has reached the end that the log had at the call.
-    fn use_updater<T>(
-        &self,
-        function: impl FnOnce(&mut Updater, &RosterHistory) -> Result<T, StoreError>,
-    ) -> Result<T, ReadError> {
+    fn use_updater<T>(&self, function: impl FnOnce(&mut Updater) -> Result<T, ReadError>) -> Result<T, ReadError> {
         let mut guard = self.updater.lock();
-        let mut updater = guard.take().map_or_else(|| Updater::load(&self.reader), Ok)?;
-        // The engine passes a roster before any delivery that it has signed becomes durable.
-        let (end, rosters) = (self.reader.get_end_cursor(), self.rosters.lock().clone());
-        let result = match updater.apply_log(&rosters, end)? {
-            Ok(()) => Ok(function(&mut updater, &rosters)?),
-            Err(error) => Err(error),
-        };
-        *guard = Some(updater);
-        result
+        guard.take_if(|updater| updater.has_failed_sync());
+        self.requests.serve_requests(|| {
+            let updater = match &mut *guard {
+                Some(updater) => updater,
+                None => guard.insert(Updater::load(&self.reader, self.member_id)?),
+            };
+            // The engine passes a roster before any delivery that it has signed becomes durable.
+            let (end, (roster_change_count, rosters)) = (self.reader.get_end_cursor(), self.rosters.lock().clone());
+            updater.apply_log(roster_change_count, &rosters, end)?;
+            let suspect_slots = self.requests.suspect_slots.lock().clone();
+            for slot in suspect_slots {
+                updater.check_entry(slot)?;
+                self.requests.suspect_slots.lock().remove(&slot);
+            }
+            Ok::<_, ReadError>(())
+        })?;
+        function(guard.as_mut().expect("serve_requests has loaded the updater"))
     }
 
-    /// Call it after the log has grown, and at least once per second, because retention waits for it only for a while.
+    /// Call it at least once per second, because retention waits for it only for a while.
     pub fn apply_log(&self) -> Result<(), ReadError> {
         let table = &self.reader.shared.current_table;
         let reached_senders = table.read().overlay.as_ref().map(|overlay| overlay.list_reached_senders(&self.reader));
-        self.use_updater(|updater, _| {
+        self.use_updater(|updater| {
             if let Some(mut senders) = reached_senders {
                 let mut table = table.write();
                 // A fetch of missing entries need not pull those of the overlay.
-                senders.retain(|&sender| table.get_missing_range(sender).is_none());
+                senders.retain(|&sender| table.get_status(sender).last_missing.is_none());
                 table.remove_from_overlay(senders);
             }
-            updater.release_segments()
+            updater.release_segments()?;
+            Ok(updater.compact_files()?)
         })
     }
 
     /// Call it at a shutdown, because the next start may prune the whole log.
     pub fn sync_files(&self) -> Result<(), ReadError> {
-        self.use_updater(|updater, _| updater.sync_files())
+        self.use_updater(|updater| Ok(updater.sync_files()?))
+    }
+
+    /// Returns whether the table has reached `position` and the present rosters, after waiting for the writer if necessary.
+    fn wait_for_table(&self, position: u64) -> bool {
+        let roster_change_count = self.rosters.lock().0;
+        let has_reached = || {
+            let table = self.reader.shared.current_table.read();
+            table.position >= position && table.roster_change_count >= Some(roster_change_count)
+        };
+        if !has_reached() || !self.requests.suspect_slots.lock().is_empty() {
+            self.requests.wait_for_writer();
+        }
+        has_reached()
+    }
+
+    /// Returns whether an update that the table lacks may be an entry that this node has yet to fetch.
+    pub fn is_fetching(&self) -> bool {
+        !self.wait_for_table(self.reader.get_end_cursor().position)
+            || self.reader.shared.current_table.read().is_fetching()
     }
 
     /// Selects the entries that have not expired at `unix_micros`. [`Self::read_entries`] checks the rest of `filter`.
@@ -119,33 +174,40 @@ impl CurrentState {
         unix_micros: u64,
         is_behind: bool,
     ) -> Result<StateSelection, ReadError> {
-        let filter = IndexFilter::new(filter);
-        self.use_updater(|updater, rosters| {
-            let mut selection =
-                StateSelection { cursor: updater.cursor, entries: Vec::new(), incomplete_senders: Vec::new() };
-            let table = self.reader.shared.current_table.read();
-            for (layer_index, layer) in table.iter_layers().enumerate() {
-                for (&sender, sender_table) in layer.senders.iter().filter(|(sender, _)| filter.admits_sender(**sender))
-                {
-                    let is_incomplete = sender_table.status.last_missing.is_some()
-                        || sender_table.may_have_revoked_entry(sender, rosters);
-                    selection.incomplete_senders.extend((is_incomplete && layer_index == 0).then_some(sender));
-                    let overlay =
-                        table.overlay.as_ref().filter(|_| is_behind || table.get_missing_range(sender).is_some());
-                    let matches = sender_table.entries.iter_unordered().filter(|entry| {
-                        unix_micros < entry.expires_micros
-                            && filter.admits_entry(&entry.subject, &entry.summary)
-                            && overlay.map_or(layer_index == 0, |overlay| {
-                                layer_index > 0 || !overlay.hides_entry(sender, entry)
-                            })
-                    });
-                    let to_selected = |seq, location| SelectedEntry { slot: Slot { sender, seq }, location };
-                    selection.entries.extend(matches.map(|entry| to_selected(entry.seq, entry.location)));
+        let (filter, is_stalled) =
+            (IndexFilter::new(filter), !self.wait_for_table(self.reader.get_end_cursor().position));
+        let (rosters, table) = (self.rosters.lock().1.clone(), self.reader.shared.current_table.read());
+        let (mut entries, mut incomplete_senders, mut partial_senders) = (Vec::new(), Vec::new(), Vec::new());
+        for (layer_index, layer) in table.iter_layers().enumerate() {
+            for (&sender, sender_table) in layer.senders.iter().filter(|(sender, _)| filter.admits_sender(**sender)) {
+                let coverage =
+                    if layer_index == 0 { sender_table.status } else { table.get_status(sender) }.get_coverage();
+                match coverage {
+                    _ if layer_index > 0 => {}
+                    Completeness::Partial => partial_senders.push(sender),
+                    Completeness::Complete if !sender_table.may_have_revoked_entry(sender, &rosters) => {}
+                    _ => incomplete_senders.push(sender),
                 }
+                let overlay = table.overlay.as_ref().filter(|_| is_behind || coverage == Completeness::Missing);
+                let matches = sender_table.entries.iter_unordered().filter(|entry| {
+                    unix_micros < entry.expires_micros
+                        && filter.admits_entry(&entry.subject, &entry.summary)
+                        && overlay
+                            .map_or(layer_index == 0, |overlay| layer_index > 0 || !overlay.hides_entry(sender, entry))
+                });
+                let to_selected = |seq, location| SelectedEntry { slot: Slot { sender, seq }, location };
+                entries.extend(matches.map(|entry| to_selected(entry.seq, entry.location)));
             }
-            selection.entries.sort_unstable_by_key(|entry| entry.slot);
-            Ok(selection)
-        })
+        }
+        let (cursor, generation) =
+            (self.reader.shared.state.read().get_cursor(table.position), table.transitions.generation);
+        partial_senders.extend(table.unconfirmed_senders.iter().filter(|&&sender| filter.admits_sender(sender)));
+        partial_senders.sort_unstable();
+        partial_senders.dedup();
+        let is_stalled = is_stalled || table.roster_change_count.is_none();
+        drop(table);
+        entries.sort_unstable_by_key(|entry| entry.slot);
+        Ok(StateSelection { cursor, entries, generation, incomplete_senders, partial_senders, is_stalled })
     }
 
     /// Returns those of `entries` that match `filter`, each with the cursor after its record.
@@ -179,21 +241,25 @@ impl CurrentState {
         Ok(records.into_iter().filter(|(_, body)| filter.matches(body)).filter_map(convert).collect())
     }
 
-    /// Reads the entry in `slot` from its present location, and starts its fetch if it is damaged.
+    /// Reads the entry in `slot` from its present location. Fails, and tells the writer, if it is damaged.
     fn read_slot(&self, slot: Slot) -> Result<Option<(u64, Delivery)>, ReadError> {
-        let shared = &self.reader.shared;
-        self.use_updater(|updater, rosters| {
-            let find_location = |table: &Table| Some(table.senders.get(&slot.sender)?.entries.get(slot.seq)?.location);
-            let Some(location) = ({ shared.current_table.read().iter_layers().find_map(find_location) }) else {
-                return Ok(None);
-            };
-            let bytes = read_range(&*shared.file_system, location.file_number, location.get_range())?;
-            let entry = bytes.filter(|bytes| location.is_intact(bytes)).as_ref().and_then(decode_entry);
-            if entry.is_none() {
-                updater.run_transaction(rosters, |transaction| transaction.remove_damaged_entry(slot))?;
+        let (shared, mut failed_location) = (&self.reader.shared, None);
+        // A compaction can move the entry during a read.
+        loop {
+            let table = shared.current_table.read();
+            let Some(location) = table.find_location(slot) else { return Ok(None) };
+            let unwritten = table.unwritten_block.as_ref().and_then(|block| block.read_location(location));
+            drop(table);
+            if failed_location.replace(location) == Some(location) {
+                self.requests.suspect_slots.lock().insert(slot);
+                self.requests.wake_writer();
+                return Err(ReadError::EntryChanged);
             }
-            Ok(entry)
-        })
+            let bytes = if unwritten.is_some() { unwritten } else { read_location(&*shared.file_system, location)? };
+            if let Some(entry) = bytes.as_ref().and_then(decode_entry) {
+                return Ok(Some(entry));
+            }
+        }
     }
 
     /// Finds the original of an entry, in time linear in their number. It reads no file, and may lag behind the log.
@@ -219,20 +285,41 @@ impl CurrentState {
         Ok(entry.map(|(position, delivery)| (self.reader.shared.state.read().get_cursor(position), delivery)))
     }
 
-    /// Returns the first `max_count` records in `range` that may replace an entry that matches `filter` by one that does not.
+    /// Makes every follower read the state again.
+    pub fn outdate_followers(&self) {
+        self.reader.shared.current_table.write().transitions.start_generation(self.reader.get_end_cursor().position);
+    }
+
+    /// Returns the present generation if a follower can continue at `cursor` from `generation`, or from an unknown one.
+    pub fn check_follower(&self, cursor: Cursor, generation: Option<u64>) -> Result<u64, ReadError> {
+        let transitions = &self.reader.shared.current_table.read().transitions;
+        transitions
+            .can_follow(cursor.position, generation)
+            .then_some(transitions.generation)
+            .ok_or(ReadError::StateOutdated)
+    }
+
+    /// Returns the first `max_count` transitions in `range` that concern a follower of `generation` with `filter`.
     pub fn list_transitions(
         &self,
         range: Range<Cursor>,
+        generation: u64,
         filter: &Filter,
         max_count: usize,
-    ) -> Result<Vec<Range<Cursor>>, ReadError> {
-        let (positions, filter) = (range.start.position..range.end.position, IndexFilter::new(filter));
-        let matches = self.use_updater(|Updater { transitions, .. }, _| {
-            let matches = transitions.iter_matches(positions.clone(), &filter).take(max_count);
-            Ok((transitions.first_position <= positions.start).then(|| Vec::from_iter(matches)))
-        })?;
+    ) -> Result<Vec<RecordTransition>, ReadError> {
+        if !self.wait_for_table(range.end.position) {
+            return Err(ReadError::StateStalled);
+        }
+        let (filter, table) = (IndexFilter::new(filter), self.reader.shared.current_table.read());
+        if !table.transitions.can_follow(range.start.position, Some(generation)) {
+            return Err(ReadError::StateOutdated);
+        }
         let state = self.reader.shared.state.read();
-        let to_range = |position| state.get_cursor(position - 1)..state.get_cursor(position);
-        Ok(matches.ok_or(ReadError::StateOutdated)?.into_iter().map(to_range).collect())
+        let matches = table.transitions.iter_matches(range.start.position..range.end.position, &filter);
+        let transitions = matches.take(max_count).map(|(transition, ends_entry)| {
+            let range = state.get_cursor(transition.position - 1)..state.get_cursor(transition.position);
+            RecordTransition { range, ends_entry, effect: transition.effect }
+        });
+        Ok(transitions.collect())
     }
 }

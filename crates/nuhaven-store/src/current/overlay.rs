@@ -8,8 +8,9 @@ use std::ops::RangeInclusive;
 use nuhaven_proto::current_state::FetchedRange;
 use nuhaven_proto::types::{MemberId, Seq, Slot};
 
+use super::missing::has_reached_slot;
 use super::table::{Change, IndexEntry, Table};
-use super::transaction::{Transaction, has_reached_slot};
+use super::transaction::Transaction;
 use crate::Reader;
 
 #[derive(Default)]

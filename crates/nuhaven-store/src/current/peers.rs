@@ -1,13 +1,16 @@
 //! The engine's view of the current state, and the jobs that it starts for fetches.
 
+use std::collections::BTreeSet;
+
 use nuhaven_proto::current_state::{
     Completeness, FetchedRange, ListedEntry, Listing, MAX_PULL_BYTES, MissingRange, SenderUsage, StateJob,
     StateJobResult, StateReply, StateRequest, StateStore, get_listing_size,
 };
 use nuhaven_proto::roster::RosterHistory;
-use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
+use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
-use super::transaction::{Transaction, get_recorded_end, has_reached_slot};
+use super::missing::{get_recorded_end, has_reached_slot};
+use super::transaction::Transaction;
 use super::{CurrentState, SelectedEntry, Table};
 use crate::{Filter, ReadError};
 
@@ -15,42 +18,78 @@ use crate::{Filter, ReadError};
 pub struct EngineStateStore<F>(pub CurrentState, pub F);
 
 impl Table {
-    pub fn get_missing_range(&self, sender: MemberId) -> Option<MissingRange> {
-        let table = self.senders.get(&sender)?;
-        let (progress, last) = table.fetch.as_ref().zip(table.status.last_missing)?;
-        Some(MissingRange { first: Slot { sender, seq: progress.first }, last, min_end: progress.min_end })
+    fn find_payload_size(&self, sender: MemberId, unix_micros: u64, subject: &str) -> Option<u64> {
+        let entry = self.find_subject(sender, subject)?;
+        (unix_micros < entry.expires_micros).then_some(entry.payload_size.into())
     }
 }
 
 impl<F: FnMut(StateJob) + Send> StateStore for EngineStateStore<F> {
     fn set_rosters(&mut self, rosters: &RosterHistory) {
-        *self.0.rosters.lock() = rosters.clone();
+        let mut held = self.0.rosters.lock();
+        *held = (held.0 + 1, rosters.clone());
+    }
+
+    fn set_unconfirmed_senders(&mut self, senders: BTreeSet<MemberId>) {
+        let table = &self.0.reader.shared.current_table;
+        if table.read().unconfirmed_senders != senders {
+            table.write().unconfirmed_senders = senders;
+            self.0.outdate_followers();
+        }
+    }
+
+    fn get_end_position(&self) -> u64 {
+        self.0.reader.get_end_cursor().position
+    }
+
+    fn poll_position(&self, position: u64) -> bool {
+        let table = self.0.reader.shared.current_table.read();
+        let is_applied = table.position >= position && table.roster_change_count.is_some();
+        if !is_applied {
+            self.0.requests.wake_writer();
+        }
+        is_applied
+    }
+
+    fn is_fetching(&self) -> bool {
+        self.0.reader.shared.current_table.read().is_fetching()
+    }
+
+    fn find_by_id(&self, id: MessageId) -> Option<MessageRef> {
+        self.0.find_by_id(id)
+    }
+
+    fn get_applied_seq(&self, sender: MemberId) -> Seq {
+        self.0.reader.shared.current_table.read().senders.get(&sender).map_or(Seq(0), |table| table.last_seq)
+    }
+
+    fn find_payload_size(&self, sender: MemberId, unix_micros: u64, subject: &str) -> Option<u64> {
+        self.0.reader.shared.current_table.read().find_payload_size(sender, unix_micros, subject)
     }
 
     fn read_usage(&self, sender: MemberId, unix_micros: u64, subjects: &[&str]) -> SenderUsage {
         let table = self.0.reader.shared.current_table.read();
-        let Some(sender_table) = table.senders.get(&sender) else {
-            return SenderUsage { payload_sizes: vec![None; subjects.len()], ..SenderUsage::default() };
-        };
-        let mut size = sender_table.size;
-        let expired = sender_table.iter_expired(unix_micros).filter_map(|seq| sender_table.entries.get(seq));
-        expired.for_each(|entry| size -= entry.get_size());
-        let get_payload_size = |subject: &&str| {
-            let entry = sender_table.find_entry(table.hasher.hash_subject(subject))?;
-            (unix_micros < entry.expires_micros).then_some(entry.payload_size.into())
-        };
-        SenderUsage {
-            last_seq: sender_table.last_seq,
-            size,
-            payload_sizes: subjects.iter().map(get_payload_size).collect(),
-        }
+        let sender_table = table.senders.get(&sender);
+        let mut size = sender_table.map(|table| table.size).unwrap_or_default();
+        sender_table
+            .into_iter()
+            .flat_map(|table| table.iter_expired(unix_micros))
+            .for_each(|(_, expired)| size -= expired);
+        let payload_sizes =
+            subjects.iter().map(|subject| table.find_payload_size(sender, unix_micros, subject)).collect();
+        SenderUsage { size, payload_sizes }
     }
 
-    fn list_missing_ranges(&self, first_sender: MemberId, max_count: usize) -> Vec<MissingRange> {
+    fn get_missing_range(&self, sender: MemberId) -> Option<MissingRange> {
+        let table = self.0.reader.shared.current_table.read();
+        table.get_status(sender).last_missing.and_then(|_| table.get_missing_range(sender))
+    }
+
+    fn list_ranges(&self, completeness: Completeness, first_sender: MemberId, max_count: usize) -> Vec<MissingRange> {
         let table = self.0.reader.shared.current_table.read();
         let senders = table.senders.range(first_sender..).chain(table.senders.range(..first_sender));
-        let incomplete = senders.filter(|(_, table)| table.fetch.is_some());
-        incomplete.filter_map(|(&sender, _)| table.get_missing_range(sender)).take(max_count).collect()
+        let marked = senders.filter(|(_, table)| table.status.get_completeness(Seq(0)) == completeness);
+        marked.filter_map(|(&sender, _)| table.get_missing_range(sender)).take(max_count).collect()
     }
 
     fn get_durable_end(&self, sender: MemberId) -> Seq {
@@ -90,10 +129,9 @@ impl CurrentState {
         ranges: Vec<FetchedRange>,
         apply_range: impl Fn(&mut Transaction<'_>, FetchedRange),
     ) -> StateJobResult {
-        let result = self.use_updater(|updater, rosters| {
-            updater.run_transaction(rosters, |transaction| {
-                ranges.into_iter().for_each(|range| apply_range(transaction, range));
-            })
+        let result = self.use_updater(|updater| {
+            Ok(updater
+                .run_transaction(|transaction| ranges.into_iter().for_each(|range| apply_range(transaction, range)))?)
         });
         result.unwrap_or_else(|error| tracing::warn!(%error, "cannot store fetched entries of the current state"));
         StateJobResult::Applied
@@ -102,21 +140,27 @@ impl CurrentState {
     fn list_ranges(&self, ranges: &[MissingRange]) -> Result<Vec<Option<Listing>>, ReadError> {
         // This precedes the application of the log, so that the table has come at least as far.
         let has_reached = |range: &MissingRange| {
-            get_recorded_end(&self.reader, range.first.sender) >= range.min_end
+            // A gap over carriers may record none of their originals. The requester's last carrier then stands for `min_end`.
+            let is_skipped = self
+                .reader
+                .shared
+                .state
+                .read()
+                .log
+                .recorded
+                .is_below_carrier_gap(Slot { seq: range.min_end, ..range.first });
+            (get_recorded_end(&self.reader, range.first.sender) >= range.min_end
+                || is_skipped && range.last > range.min_end)
                 && has_reached_slot(&self.reader, Slot { seq: range.last, ..range.first })
         };
         let reached = Vec::from_iter(ranges.iter().map(|range| has_reached(range).then_some(range)));
-        self.use_updater(|_, rosters| {
-            let table = self.reader.shared.current_table.read();
+        self.use_updater(|_| {
+            let (rosters, table) = (self.rosters.lock().1.clone(), self.reader.shared.current_table.read());
             let create_listing = |range: &MissingRange| {
                 let Slot { sender, seq: first } = range.first;
                 rosters.current().roster().get_active(sender)?;
-                let table = table.senders.get(&sender);
-                let completeness = match table.map(|table| table.status).unwrap_or_default() {
-                    status if status.last_missing >= Some(first) => Completeness::Missing,
-                    status if status.last_partial >= Some(first) => Completeness::Partial,
-                    _ => Completeness::Complete,
-                };
+                let (completeness, table) =
+                    (table.get_status(sender).get_completeness(first), table.senders.get(&sender));
                 let entries = table.into_iter().flat_map(|table| table.entries.iter_range(first..=range.last));
                 let entries =
                     entries.map(|entry| ListedEntry { seq: entry.seq, id: entry.id, size: entry.message_size });

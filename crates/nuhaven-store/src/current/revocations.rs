@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use nuhaven_proto::roster::RosterHistory;
 use nuhaven_proto::types::{MemberId, Seq, Slot};
 
+use super::missing::get_recorded_end;
 use super::table::{Change, SenderTable, Status};
-use super::transaction::{Transaction, get_recorded_end};
+use super::transaction::Transaction;
 
 /// Returns the highest held version that revokes each member. It takes time linear in the size of all versions.
 pub fn list_revoking_versions(rosters: &RosterHistory) -> BTreeMap<MemberId, u16> {
@@ -53,9 +54,10 @@ impl Transaction<'_> {
             let revoked_seqs = Vec::from_iter(seqs.take_while(|&seq| table.is_revoked(seq)));
             let [last_missing, last_partial] = [table.status.last_missing, table.status.last_partial]
                 .map(|last| last.filter(|&seq| !table.is_revoked(seq)));
-            table.fetch.take_if(|_| last_missing.is_none());
             revoked_seqs.into_iter().for_each(|seq| self.apply_change(Change::Remove(sender, seq)));
-            self.apply_change(Change::Status(sender, Status { last_missing, last_partial }));
+            self.set_status(sender, Status { last_missing, last_partial });
+            self.restart_fetch(sender);
+            self.outdate_followers();
             self.table.remove_from_overlay([sender]);
             // The node has left the branch of the roster that had the revocation.
             if version < previous_version {

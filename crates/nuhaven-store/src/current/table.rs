@@ -3,18 +3,20 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use compact_str::CompactString;
-use foldhash::{HashMap, HashSet};
-use nuhaven_proto::current_state::StateSize;
+use foldhash::HashMap;
+use nuhaven_proto::current_state::{Completeness, StateSize};
 use nuhaven_proto::message::{AttributeValues, BoundingBox, Header, Priority};
-use nuhaven_proto::roster::Reservations;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::entries::Entries;
-use super::files::EntryLocation;
+use super::files::{BlockBuilder, EntryLocation};
+use super::missing::FetchProgress;
 use super::overlay::Overlay;
+use super::transitions::Transitions;
 use crate::Filter;
 use crate::index::terms::{Clause, Term, compute_type_and_time_terms};
 
@@ -87,13 +89,33 @@ impl<'a> IndexFilter<'a> {
 /// What is known about a sender besides its entries.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// The entries up to this `seq` may be outdated or absent.
+    /// The entries up to this `seq` may be outdated or absent, until one pass of the fetch has ended.
     pub last_missing: Option<Seq>,
-    /// The entries up to this `seq` are only those that enough members still held.
+    /// The same after such a pass has found too few holders, or after the table has refused an update.
     pub last_partial: Option<Seq>,
 }
 
-/// A change of the table, as the files store it.
+impl Status {
+    /// That of the entries from `first` on.
+    pub fn get_completeness(self, first: Seq) -> Completeness {
+        match self {
+            _ if self.last_missing >= Some(first) => Completeness::Missing,
+            _ if self.last_partial >= Some(first) => Completeness::Partial,
+            _ => Completeness::Complete,
+        }
+    }
+
+    /// How answers treat the sender. A partial one is named also during a fetch, so that its gaps block no answer.
+    pub fn get_coverage(self) -> Completeness {
+        match self {
+            Self { last_partial: Some(_), .. } => Completeness::Partial,
+            Self { last_missing: Some(_), .. } => Completeness::Missing,
+            _ => Completeness::Complete,
+        }
+    }
+}
+
+/// A change of the table, as the files store it. Release 0.9.0 deletes all files if it cannot decode one change.
 #[derive(Serialize, Deserialize)]
 pub enum Change<'a> {
     /// It replaces the entry with that subject.
@@ -104,30 +126,22 @@ pub enum Change<'a> {
     Revocation(MemberId, u16),
 }
 
-/// The progress of the fetch of a sender's missing entries. A restart begins it again.
-pub struct FetchProgress {
-    /// The entries below it are proven.
-    pub first: Seq,
-    pub min_end: Seq,
-    /// The hashes of the subjects of the updates that were applied since `min_end` was set. No listing overrides those.
-    pub updated_subjects: HashSet<u128>,
-}
-
 #[derive(Default)]
 pub struct SenderTable {
     pub entries: Entries,
     by_subject: HashMap<u128, Seq>,
-    by_expiry: BTreeSet<(u64, Seq)>,
+    /// The payload size of each entry with an expiry.
+    by_expiry: BTreeMap<(u64, Seq), u32>,
     pub size: StateSize,
     pub status: Status,
     /// The highest roster version that revokes the sender, or 0.
     pub revoking_version: u16,
-    /// Present while [`Status::last_missing`] is.
+    /// Present while [`Self::status`] has a mark.
     pub fetch: Option<FetchProgress>,
     /// The last update with a subject that this process has applied.
     pub last_seq: Seq,
-    /// The roster version of that update, and the size above which its entries are evicted.
-    pub limit: Option<(u16, StateSize)>,
+    /// The first `seq` of each chain of carriers that has a gap.
+    pub skipped_carrier_chains: BTreeSet<Seq>,
 }
 
 /// Hashes subjects under a key that no sender knows.
@@ -152,16 +166,10 @@ impl SenderTable {
         self.entries.get(*self.by_subject.get(&subject_hash)?)
     }
 
-    pub fn iter_expired(&self, unix_micros: u64) -> impl Iterator<Item = Seq> {
-        self.by_expiry.range(..=(unix_micros, Seq(u64::MAX))).map(|&(_, seq)| seq)
-    }
-
-    /// Returns the entry that a sender above its limit loses: one that a fetch has yet to prove, or else the oldest.
-    pub fn select_eviction(&self) -> Option<Seq> {
-        let unproven = self.fetch.as_ref().zip(self.status.last_missing).map(|(fetch, last)| fetch.first..=last);
-        let entry =
-            unproven.and_then(|range| self.entries.iter_range(range).next()).or(self.entries.iter_range(..).next());
-        entry.map(|entry| entry.seq)
+    /// Yields the `seq` and the size of each entry, in the order of their expiries.
+    pub fn iter_expired(&self, unix_micros: u64) -> impl Iterator<Item = (Seq, StateSize)> {
+        let expired = self.by_expiry.range(..=(unix_micros, Seq(u64::MAX)));
+        expired.map(|(&(_, seq), &payload_size)| (seq, StateSize::from_payload_size(Some(payload_size.into()))))
     }
 }
 
@@ -171,8 +179,17 @@ pub struct Table {
     pub hasher: SubjectHasher,
     /// The bytes that the entries take in the files.
     pub stored_bytes: u64,
-    /// Those of the roster version of the last update that needed them. They take time linear in the member count.
-    pub reservations: Option<(u16, Reservations)>,
+    /// The log is applied up to this position.
+    pub position: u64,
+    /// How many changes of the rosters are applied. `None` until a loaded table has reached the end of the log.
+    pub roster_change_count: Option<u64>,
+    /// The block of the last transaction, until it is written.
+    pub unwritten_block: Option<Arc<BlockBuilder>>,
+    pub transitions: Transitions,
+    /// The members that report own updates which the log lacks, and for which it has no gap.
+    pub unconfirmed_senders: BTreeSet<MemberId>,
+    /// The records that the fetches have counted toward their limit of remembered subjects.
+    pub updated_subject_count: usize,
     /// Present while the node has entries that are ahead of its log.
     pub overlay: Option<Box<Overlay>>,
 }
@@ -194,6 +211,20 @@ impl Table {
 
     pub fn find_entry(&self, MessageRef { slot, id }: MessageRef) -> Option<&IndexEntry> {
         self.senders.get(&slot.sender)?.entries.get(slot.seq).filter(|entry| entry.id == id)
+    }
+
+    pub fn get_status(&self, sender: MemberId) -> Status {
+        self.senders.get(&sender).map(|table| table.status).unwrap_or_default()
+    }
+
+    /// Returns whether a sender's entries are missing, and not known to be lost.
+    pub fn is_fetching(&self) -> bool {
+        self.senders.values().any(|table| table.status.get_coverage() == Completeness::Missing)
+    }
+
+    /// A prefetched entry counts too.
+    pub fn find_location(&self, slot: Slot) -> Option<EntryLocation> {
+        self.iter_layers().find_map(|table| Some(table.senders.get(&slot.sender)?.entries.get(slot.seq)?.location))
     }
 
     pub fn find_subject(&self, sender: MemberId, subject: &str) -> Option<&IndexEntry> {
@@ -236,7 +267,8 @@ impl Table {
         }
         self.stored_bytes += entry.get_stored_size();
         let table = self.get_sender(sender);
-        table.by_expiry.extend((entry.expires_micros < u64::MAX).then_some((entry.expires_micros, entry.seq)));
+        let expiry = ((entry.expires_micros, entry.seq), entry.payload_size);
+        table.by_expiry.extend((entry.expires_micros < u64::MAX).then_some(expiry));
         table.size += entry.get_size();
         table.entries.insert(entry);
     }

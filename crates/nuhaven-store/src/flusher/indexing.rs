@@ -61,9 +61,9 @@ impl Flusher {
         if let Some(entries) = self.shared.read_stored_entries(start..start + POSTINGS_STEP_ENTRY_COUNT)? {
             let mut messages = self.shared.load_entry_messages(&entries, false).into_iter();
             for entry in &entries {
-                let terms = entry.as_delivery().map(|delivery| {
-                    list_header_terms(messages.next().flatten().as_ref().map(Loaded::header), &delivery.notes)
-                });
+                let terms = entry
+                    .as_delivery()
+                    .map(|_| list_header_terms(messages.next().flatten().as_ref().map(Loaded::header)));
                 postings.push(entry, &terms.unwrap_or_default());
             }
             if postings.entry_count < segment.entry_count {

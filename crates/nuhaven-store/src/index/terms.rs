@@ -5,14 +5,13 @@
 use std::ops::RangeInclusive;
 
 use nuhaven_proto::message::{AttributeFilter, Header};
-use nuhaven_proto::storage::DeliveryNotes;
 use nuhaven_proto::types::MessageId;
 use smallvec::SmallVec;
 
 use super::attribute_terms::{AreaQuery, compute_priority_range, compute_subject_range, push_attribute_terms};
 use crate::Filter;
 use crate::entry::StoredEntry;
-use crate::filter::{MediaType, iter_cited_ids};
+use crate::filter::MediaType;
 
 const VALUE_BITS: u32 = 45;
 const MAX_VALUE: u64 = (1 << VALUE_BITS) - 1;
@@ -71,10 +70,10 @@ pub fn compute_type_and_time_terms(header: &Header) -> [Term; 2] {
     ]
 }
 
-pub fn list_header_terms(header: Option<&Header>, notes: &DeliveryNotes) -> HeaderTerms {
+pub fn list_header_terms(header: Option<&Header>) -> HeaderTerms {
     let Some(header) = header else { return HeaderTerms::from_slice(&[Kind::UnknownHeader.to_term(0)]) };
     let mut terms = HeaderTerms::from_slice(&compute_type_and_time_terms(header));
-    terms.extend(iter_cited_ids(header, notes).map(|id| Kind::Citation.to_term(hash_id(id))));
+    terms.extend(header.links().map(|link| Kind::Citation.to_term(hash_id(link.id))));
     push_attribute_terms(&mut terms, &header.attribute_values());
     terms
 }

@@ -2,18 +2,25 @@
 
 use std::collections::BTreeMap;
 
-use nuhaven_proto::current_state::{FetchedRange, MissingRange, StateJob, StateStore};
+use nuhaven_proto::current_state::{
+    Completeness, FetchedRange, MissingRange, StateJob, StateJobResult, StateReply, StateRequest, StateStore,
+};
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{AttributeValues, Content, Message};
+use nuhaven_proto::message::{AttributeValues, CarrierDraft, Content, Message};
 use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
 use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Storage};
 use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
 use nuhaven_store::*;
 
-use crate::support::{TestStore, create_config, create_slot, sign_content};
+use crate::support::{TestStore, create_config, sign_content};
 
 /// Its reserved rate gives it the minimal limit, so receivers keep 80 entries and 1.25 MiB.
 const SMALL_SENDER: u16 = 0;
+const OWN_MEMBER: MemberId = MemberId(3);
+
+fn create_slot(sender: u16, index: u32) -> Slot {
+    Slot { sender: MemberId(sender), seq: Seq::new(1, Seq::MIN_TERM + 1, index) }
+}
 
 fn create_rosters() -> RosterHistory {
     let create_member = |index: u8| Member {
@@ -32,7 +39,7 @@ fn create_rosters() -> RosterHistory {
 fn open_state(disk: &MemoryFileSystem, nonce: u64) -> (TestStore, CurrentState) {
     let config = Config { max_bytes: 2 << 20, segment_size: 1 << 20, ..create_config(nonce) };
     let store = TestStore::try_open(disk.clone(), config).unwrap();
-    let state = CurrentState::open(&store.reader, create_rosters());
+    let state = CurrentState::open(&store.reader, OWN_MEMBER, create_rosters());
     (store, state)
 }
 
@@ -52,17 +59,35 @@ fn set_subject(subject: &str) -> AttributeValues<'_> {
 
 /// Returns the ids of the entries, and the incomplete senders.
 fn read_state(state: &CurrentState, unix_micros: u64) -> (Vec<MessageId>, Vec<MemberId>) {
+    state.apply_log().unwrap();
     read_selection(state, state.select_entries(&Filter::default(), unix_micros, false).unwrap())
 }
 
 /// Returns what a provisional query shows while the node is behind.
 fn read_provisional_ids(state: &CurrentState) -> Vec<MessageId> {
+    state.apply_log().unwrap();
     read_selection(state, state.select_entries(&Filter::default(), 0, true).unwrap()).0
 }
 
 fn read_selection(state: &CurrentState, selection: StateSelection) -> (Vec<MessageId>, Vec<MemberId>) {
     let records = state.read_entries(&selection.entries, &Filter::default()).unwrap();
-    (records.iter().map(|(_, delivery)| delivery.header.id()).collect(), selection.incomplete_senders)
+    (
+        records.iter().map(|(_, delivery)| delivery.header.id()).collect(),
+        [selection.incomplete_senders, selection.partial_senders].concat(),
+    )
+}
+
+fn list_partial_senders(state: &CurrentState) -> Vec<MemberId> {
+    state.apply_log().unwrap();
+    state.select_entries(&Filter::default(), 0, false).unwrap().partial_senders
+}
+
+fn deliver_with_notes(store: &mut TestStore, message: &Message, notes: DeliveryNotes) {
+    store.commit_records(&[Record::Message(message), Record::Delivery(message.header(), &notes)]);
+}
+
+fn append_gap(store: &mut TestStore, first_index: u32, last: Slot) {
+    store.commit_records(&[Record::Gap(Gap { first_index, last, last_id: None })]);
 }
 
 fn list_ids<'a>(messages: impl IntoIterator<Item = &'a Message>) -> Vec<MessageId> {
@@ -75,7 +100,10 @@ fn list_state_files(disk: &MemoryFileSystem) -> Vec<(FileId, u64)> {
 
 fn get_missing_range(state: &CurrentState) -> MissingRange {
     state.apply_log().unwrap();
-    EngineStateStore(state.clone(), drop).list_missing_ranges(MemberId(0), 1)[0]
+    let store = EngineStateStore(state.clone(), drop);
+    [Completeness::Missing, Completeness::Partial]
+        .map(|completeness| store.list_ranges(completeness, MemberId(0), 1))
+        .concat()[0]
 }
 
 /// Like a fetch, it pulls only the messages that the store lacks.
@@ -139,22 +167,225 @@ fn entries_outlive_pruning_compaction_and_power_losses_inside_writes() {
 }
 
 #[test]
-fn sender_above_its_limit_loses_its_oldest_entries_whenever_the_log_is_applied() {
+fn sender_above_its_ceiling_is_named_and_loses_no_stored_entry() {
     for (payload_size, expected_count) in [(10, 80), (65_536, 20)] {
         let create_update =
             |index: u32| sign_update(SMALL_SENDER, index, set_subject(&index.to_string()), payload_size);
         let mut messages = Vec::from_iter((0..100).map(create_update));
         messages.insert(0, sign_update(1, 0, set_subject("0"), 10));
         for batch_size in [1, 13] {
-            let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+            let disk = MemoryFileSystem::default();
+            let (mut store, state) = open_state(&disk, 0);
             for batch in messages.chunks(batch_size) {
                 store.deliver_messages(batch);
                 state.apply_log().unwrap();
             }
-            let expected = messages[messages.len() - expected_count..].iter().chain(&messages[..1]);
-            assert_eq!(read_state(&state, 0), (list_ids(expected), Vec::new()));
+            state.sync_files().unwrap();
+            drop((store, state));
+            let (_store, state) = open_state(&disk, 1);
+            let expected = messages[1..=expected_count].iter().chain(&messages[..1]);
+            assert_eq!(read_state(&state, 0).0, list_ids(expected));
+            assert_eq!(list_partial_senders(&state), [MemberId(SMALL_SENDER)]);
+            assert!(!state.is_fetching());
         }
     }
+}
+
+#[test]
+fn ceiling_follows_the_largest_share_since_the_last_revocation() {
+    let first = create_rosters().current().clone();
+    let lowering = first.create_successor([0; 32], |draft| draft.members[1].reserved_bytes_per_second = Some(1000));
+    let lowering = lowering.unwrap();
+    let revoking = lowering.create_successor([0; 32], |draft| draft.members[1].is_revoked = true).unwrap();
+    let reinstating = revoking.create_successor([0; 32], |draft| {
+        (draft.members[1].is_revoked, draft.members[1].keys) = (false, NodeKey::from_seed([9; 32]).public_keys());
+    });
+    let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+    let mut rosters = create_rosters();
+    for (added, expected_count) in [(vec![lowering], 100), (vec![revoking, reinstating.unwrap()], 80)] {
+        added.into_iter().for_each(|roster| _ = rosters.insert(roster).unwrap());
+        EngineStateStore(state.clone(), drop).set_rosters(&rosters);
+        for index in 0..100 {
+            let slot = Slot { sender: MemberId(1), seq: Seq::new(rosters.current_version(), Seq::MIN_TERM + 1, index) };
+            let attributes = set_subject(&index.to_string()).encode().unwrap();
+            store.deliver_messages(&[sign_content(slot, 0, Content { attributes, ..Content::default() })]);
+        }
+        let (ids, incomplete_senders) = read_state(&state, 0);
+        assert_eq!((ids.len(), incomplete_senders.is_empty()), (expected_count, expected_count == 100));
+    }
+}
+
+#[test]
+fn entry_is_deleted_only_if_it_has_expired_by_two_clocks() {
+    let expiring = AttributeValues { expires_micros: Some(500), ..set_subject("road/9") };
+    let cases = [(1, 1000, 0, true), (1, 1, 1000, true), (1, 1000, 1000, false), (OWN_MEMBER.0, 1000, 1000, true)];
+    for (sender, timestamp_micros, delivered_at_micros, is_kept) in cases {
+        let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+        let closure = sign_update(sender, 0, expiring, 10);
+        store.deliver_messages(std::slice::from_ref(&closure));
+        let attributes = AttributeValues { subject: Some("road/10"), ..expiring }.encode().unwrap();
+        let later =
+            sign_content(create_slot(sender, 1), timestamp_micros, Content { attributes, ..Content::default() });
+        deliver_with_notes(&mut store, &later, DeliveryNotes { delivered_at_micros, ..DeliveryNotes::default() });
+        let expected = if is_kept { list_ids([&closure, &later]) } else { Vec::new() };
+        assert_eq!(read_state(&state, 0), (expected, Vec::new()), "{sender} {timestamp_micros} {delivered_at_micros}");
+    }
+}
+
+#[test]
+fn partial_fetch_deletes_nothing_and_names_the_sender_until_a_complete_one() {
+    let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+    let [held, ended_in_gap, added] = [0, 1, 5].map(|index| sign_update(1, index, set_subject(&index.to_string()), 10));
+    store.deliver_messages(&[held.clone(), ended_in_gap.clone()]);
+    append_gap(&mut store, 2, create_slot(1, 9));
+    let fetched = create_fetched_range(&state, get_missing_range(&state), std::slice::from_ref(&added));
+    assert!(state.is_fetching());
+    state.run_job(StateJob::Apply(vec![FetchedRange { is_partial: true, ..fetched }]), 0);
+    assert_eq!(read_state(&state, 0).0, list_ids([&held, &ended_in_gap, &added]));
+    assert_eq!(list_partial_senders(&state), [MemberId(1)]);
+
+    append_gap(&mut store, 10, create_slot(1, 19));
+    assert_eq!((list_partial_senders(&state), state.is_fetching()), (vec![MemberId(1)], false));
+    apply_fetch(&state, get_missing_range(&state), &[held.clone(), added.clone()]);
+    apply_fetch(&state, get_missing_range(&state), &[]);
+    assert_eq!(read_state(&state, 0), (list_ids([&held, &added]), Vec::new()));
+}
+
+#[test]
+fn gap_in_a_chain_of_message_format_1_leaves_the_state_complete() {
+    let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+    let last = Slot { sender: MemberId(1), seq: Seq::new(1, 7, 9) };
+    append_gap(&mut store, 0, last);
+    assert_eq!(read_state(&state, 0), (Vec::new(), Vec::new()));
+    append_gap(&mut store, 0, create_slot(1, 9));
+    assert!(get_missing_range(&state).first > last);
+}
+
+#[test]
+fn record_that_may_precede_a_skipped_cancellation_revives_no_entry() {
+    let carrier_slot = Slot { sender: MemberId(1), seq: Seq::new(2, Seq::MIN_TERM, 1) };
+    for (last, is_late) in
+        [(carrier_slot, false), (Slot { seq: Seq::new(2, Seq::MIN_TERM + 1, 0), ..carrier_slot }, true)]
+    {
+        let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+        append_gap(&mut store, 0, last);
+        apply_fetch(&state, get_missing_range(&state), &[]);
+        let closure = sign_update(1, 0, set_subject("road/9"), 10);
+        deliver_with_notes(&mut store, &closure, DeliveryNotes { is_late, ..DeliveryNotes::default() });
+        assert_eq!(read_state(&state, 0), (Vec::new(), vec![MemberId(1)]));
+        // The peers decide, and here no cancellation has followed.
+        apply_fetch(&state, get_missing_range(&state), std::slice::from_ref(&closure));
+        assert_eq!(read_state(&state, 0), (list_ids([&closure]), Vec::new()));
+    }
+}
+
+#[test]
+fn member_that_has_skipped_a_carrier_lists_its_entry_for_a_rebuild() {
+    let original = sign_update(1, 0, set_subject("road/9"), 10);
+    let draft =
+        CarrierDraft { seq: Seq::new(2, Seq::MIN_TERM, 0), prev: None, is_renumbered: false, original: &original };
+    let carrier = draft.sign(&NodeKey::from_seed([1; 32])).unwrap();
+    let (mut lister_store, lister) = open_state(&MemoryFileSystem::default(), 0);
+    append_gap(&mut lister_store, 0, carrier.header().slot());
+    apply_fetch(&lister, get_missing_range(&lister), std::slice::from_ref(&original));
+
+    let disk = MemoryFileSystem::default();
+    let (mut store, state) = open_state(&disk, 1);
+    store.deliver_messages(&[carrier]);
+    state.apply_log().unwrap();
+    disk.flip_bit(FileId::State(0), 100, 0).unwrap();
+    assert!(matches!(state.read_by_id(original.header().id()), Err(ReadError::EntryChanged)));
+    let request = StateRequest::List(vec![get_missing_range(&state)]);
+    let StateJobResult::Answered(Some(StateReply::Listings(listings))) = lister.run_job(StateJob::Answer(request), 0)
+    else {
+        panic!("expected listings");
+    };
+    let listing = listings[0].as_ref().expect("the lister has reached the range");
+    assert_eq!((listing.completeness, listing.entries[0].id), (Completeness::Complete, original.header().id()));
+}
+
+#[test]
+fn updates_of_many_subjects_void_no_round_of_the_fetch() {
+    let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+    append_gap(&mut store, 0, create_slot(SMALL_SENDER, 9));
+    let range = get_missing_range(&state);
+    let cancel_subject = |index: u32| {
+        sign_update(SMALL_SENDER, index, AttributeValues { cancel: true, ..set_subject(&index.to_string()) }, 0)
+    };
+    store.deliver_messages(&Vec::from_iter((10..500).map(cancel_subject)));
+    apply_fetch(&state, range, &[]);
+    assert_eq!(read_state(&state, 0), (Vec::new(), Vec::new()));
+}
+
+#[test]
+fn files_shrink_without_a_further_update() {
+    let disk = MemoryFileSystem::default();
+    let (mut store, state) = open_state(&disk, 0);
+    for index in 0..700 {
+        store.deliver_messages(&[sign_update(1, index, set_subject(&index.to_string()), 65_536)]);
+        state.apply_log().unwrap();
+    }
+    let cancel_subject = |index: u32| {
+        sign_update(1, 700 + index, AttributeValues { cancel: true, ..set_subject(&index.to_string()) }, 0)
+    };
+    store.deliver_messages(&Vec::from_iter((0..700).map(cancel_subject)));
+    (0..10).for_each(|_| state.apply_log().unwrap());
+    let files = list_state_files(&disk);
+    assert!(files.iter().map(|(_, size)| size).sum::<u64>() <= 16 << 20, "{files:?}");
+}
+
+#[test]
+fn read_error_at_a_start_deletes_nothing() {
+    let disk = MemoryFileSystem::default();
+    let (mut store, state) = open_state(&disk, 0);
+    let fetched = sign_update(1, 5, set_subject("road/9"), 10);
+    append_gap(&mut store, 0, create_slot(1, 9));
+    apply_fetch(&state, get_missing_range(&state), std::slice::from_ref(&fetched));
+    state.sync_files().unwrap();
+    drop((store, state));
+    disk.fail_sector(FileId::State(0), 0, 2).unwrap();
+    let (_store, state) = open_state(&disk, 1);
+    assert!(state.apply_log().is_err() && state.select_entries(&Filter::default(), 0, false).unwrap().is_stalled);
+    assert_eq!(read_state(&state, 0), (list_ids([&fetched]), Vec::new()));
+}
+
+#[test]
+fn queries_write_nothing_and_read_the_entries_on_a_full_disk() {
+    let disk = MemoryFileSystem::default();
+    let (mut store, state) = open_state(&disk, 0);
+    let messages = [0, 1, 2].map(|index| sign_update(1, index, set_subject(&index.to_string()), 60_000));
+    let read_answer = || {
+        let (files, selection) = (list_state_files(&disk), state.select_entries(&Filter::default(), 0, false).unwrap());
+        let answer = (selection.is_stalled, read_selection(&state, selection).0);
+        assert_eq!(list_state_files(&disk), files);
+        answer
+    };
+    for (index, message) in messages.chunks(1).enumerate() {
+        store.deliver_messages(message);
+        assert!(read_answer().0);
+        disk.set_capacity((index > 0).then(|| disk.get_used_bytes()));
+        assert_eq!(state.apply_log().is_ok(), index == 0);
+        assert_eq!(read_answer(), (index == 2, list_ids(&messages[..=index.min(1)])));
+        disk.set_capacity(None);
+    }
+    assert_eq!(read_state(&state, 0), (list_ids(&messages), Vec::new()));
+    state.sync_files().unwrap();
+    drop((store, state));
+    assert_eq!(read_state(&open_state(&disk, 1).1, 0), (list_ids(&messages), Vec::new()));
+}
+
+#[test]
+fn file_in_another_format_is_kept() {
+    let disk = MemoryFileSystem::default();
+    drop(open_state(&disk, 0));
+    let metadata = [2, 0, 0, 0];
+    let fields = [0, metadata.len() as u32, 0].map(u32::to_le_bytes).concat();
+    let checksum = crc32fast::hash(&[&fields[..], &metadata].concat()).to_le_bytes();
+    disk.write_chunks(FileId::State(0), 0, &[[&fields[..], &checksum, &metadata].concat().into()]).unwrap();
+    let (_store, state) = open_state(&disk, 1);
+    assert!(state.apply_log().unwrap_err().to_string().contains("00000000.state is not in state format 1"));
+    assert!(state.select_entries(&Filter::default(), 0, false).unwrap().is_stalled);
+    assert_eq!(list_state_files(&disk), [(FileId::State(0), 20)]);
 }
 
 #[test]
@@ -264,7 +495,7 @@ fn reinstated_sender_has_no_entry_from_before_its_revocation_whenever_the_roster
     };
     let forged = sign_update(1, 0, set_subject("bridge/2"), 10);
     let content = Content { attributes: set_subject("road/9").encode().unwrap(), ..Content::default() };
-    let genuine = sign_content(Slot { sender: MemberId(1), seq: Seq::new(3, 1, 0) }, 1, content);
+    let genuine = sign_content(Slot { sender: MemberId(1), seq: Seq::new(3, Seq::MIN_TERM + 1, 0) }, 1, content);
     let expected = (list_ids([&genuine]), Vec::new());
     let schedules =
         [[vec![], vec![revoking]], [vec![], vec![]], [vec![revoking, reinstating], vec![revoking, reinstating]]];
@@ -281,7 +512,7 @@ fn reinstated_sender_has_no_entry_from_before_its_revocation_whenever_the_roster
         assert_eq!(read_state(&state, 0), expected);
 
         // A peer's listing cannot revive it.
-        let last = Slot { sender: MemberId(1), seq: Seq::new(3, 1, 5) };
+        let last = Slot { sender: MemberId(1), seq: Seq::new(3, Seq::MIN_TERM + 1, 5) };
         store.commit_records(&[Record::Gap(Gap { first_index: 1, last, last_id: None })]);
         apply_fetch(&state, get_missing_range(&state), &[forged.clone(), genuine.clone()]);
         assert_eq!(read_state(&state, 0), expected);
@@ -312,10 +543,20 @@ fn damaged_or_deleted_file_makes_the_state_incomplete_and_never_wrong() {
     let files = list_state_files(&disk);
     assert_eq!(files.len(), 3);
     for (file, size) in files {
-        for offset in [None, Some(0), Some(100), Some(size - 1)] {
+        // The end of the first block.
+        let fields = disk.read_range(file, 0..8).unwrap();
+        let block_size =
+            16 + fields.as_chunks().0.iter().map(|field| u64::from(u32::from_le_bytes(*field))).sum::<u64>();
+        let flips = [0, 100, size - 1].map(|offset| Some((offset, false)));
+        for offset in [None, Some((0, true)), Some((block_size, true))].into_iter().chain(flips) {
             let disk = disk.take_snapshot();
-            offset.map_or_else(|| disk.remove_file(file), |offset| disk.flip_bit(file, offset, 0)).unwrap();
+            match offset {
+                None => disk.remove_file(file).unwrap(),
+                Some((size, true)) => disk.truncate_file(file, size).unwrap(),
+                Some((offset, false)) => disk.flip_bit(file, offset, 0).unwrap(),
+            }
             let (_store, state) = open_state(&disk, 1);
+            state.apply_log().unwrap();
             let entries = state.select_entries(&Filter::default(), 0, false).unwrap().entries;
             let result = state.read_entries(&entries, &Filter::default());
             assert!(matches!(result, Ok(_) | Err(ReadError::EntryChanged)), "{file} {offset:?}");
@@ -329,16 +570,36 @@ fn damaged_or_deleted_file_makes_the_state_incomplete_and_never_wrong() {
 }
 
 #[test]
-fn follower_is_outdated_by_an_update_whose_replaced_entry_is_missing() {
+fn follower_is_outdated_by_each_change_that_no_record_expresses() {
     let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
-    store.commit_records(&[Record::Gap(Gap { first_index: 0, last: create_slot(1, 9), last_id: None })]);
-    let (start, range) = (store.reader.get_end_cursor(), get_missing_range(&state));
-    store.deliver_messages(&[sign_update(1, 10, set_subject("road/9"), 10)]);
-    let middle = store.reader.get_end_cursor();
-    let result = state.list_transitions(start..middle, &Filter::default(), 1);
-    assert!(matches!(result, Err(ReadError::StateOutdated)), "{result:?}");
+    let read_version = || {
+        state.apply_log().unwrap();
+        let selection = state.select_entries(&Filter::default(), 0, false).unwrap();
+        assert!(state.check_follower(selection.cursor, Some(selection.generation)).is_ok());
+        (selection.cursor, selection.generation)
+    };
+    let assert_outdated = |(cursor, generation)| {
+        state.apply_log().unwrap();
+        for generation in [Some(generation), None] {
+            assert!(matches!(state.check_follower(cursor, generation), Err(ReadError::StateOutdated)));
+        }
+    };
+    let version = read_version();
+    append_gap(&mut store, 0, create_slot(1, 9));
+    assert_outdated(version);
+    let version = read_version();
+    apply_fetch(&state, get_missing_range(&state), &[sign_update(1, 5, set_subject("road/9"), 10)]);
+    assert_outdated(version);
 
-    apply_fetch(&state, range, &[]);
-    store.deliver_messages(&[sign_update(1, 11, set_subject("road/10"), 10)]);
-    assert_eq!(state.list_transitions(middle..store.reader.get_end_cursor(), &Filter::default(), 1).unwrap(), []);
+    let (version, mut rosters) = (read_version(), create_rosters());
+    let revoking = rosters.current().create_successor([0; 32], |draft| draft.members[1].is_revoked = true);
+    rosters.insert(revoking.unwrap()).unwrap();
+    EngineStateStore(state.clone(), drop).set_rosters(&rosters);
+    assert_outdated(version);
+
+    let (start, generation) = read_version();
+    store.deliver_messages(&[sign_update(1, 10, set_subject("road/10"), 10)]);
+    let (end, _) = read_version();
+    let expected = RecordTransition { range: start..end, ends_entry: false, effect: RecordEffect::Refused };
+    assert_eq!(state.list_transitions(start..end, generation, &Filter::default(), 9).unwrap(), [expected]);
 }

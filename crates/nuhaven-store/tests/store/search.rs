@@ -114,6 +114,7 @@ fn generate_filter(rng: &mut ChaCha8Rng, references: &[MessageRef]) -> Filter {
         since_micros,
         until_micros,
         cited_ids: references.sample(rng, id_count).map(|reference| reference.id).collect(),
+        cited_entry: None,
         attributes: Default::default(),
     }
 }

@@ -45,6 +45,45 @@ fn follower_removes_entries_at_their_expiry_after_an_outage_and_at_a_revocation(
 }
 
 #[test]
+fn feed_has_no_terminal_controls_and_keeps_its_text() {
+    let (testnet, text) = (Testnet::start(1), "Route 9 \u{9b}2J \u{202e}nepo si Zürich");
+    std::fs::write(testnet.resolve_path("closure.txt"), text).unwrap();
+    testnet.spawn_client(0, "publish --timeout-ms 60000 --subject road/9 closure.txt").expect_success();
+    let feed = testnet.spawn_client(0, "state --feed geojson").expect_success().read_stdout();
+    assert!(!feed.contains(['\u{9b}', '\u{202e}']), "{feed:?}");
+    assert_eq!(serde_json::from_str::<Value>(&feed).unwrap()["features"][0]["properties"]["text"], text);
+}
+
+#[test]
+fn update_from_before_a_revocation_fails_at_the_reinstated_member() {
+    let testnet = Testnet::start(5);
+    testnet.publish_message(0, b"first");
+    (1..5).for_each(|index| testnet.kill_node(index));
+    testnet.spawn_client(0, "publish --timeout-ms 500 --subject road/9 /dev/null").wait_for_exit();
+    assert!(testnet.spawn_client(0, "outbox --json").expect_success().read_stdout().contains("pending"));
+    testnet.kill_node(0);
+    let _nodes = Vec::from_iter((1..5).map(|index| testnet.spawn_client(index, "run")));
+    let key = testnet.spawn_command("init --json --dir rotated").expect_success().read_fields("public_key").remove(0);
+    for edit in ["revoke", &format!("rotate --public-key {key}")] {
+        testnet.spawn_command(&format!("roster {edit} testnet/roster.bin --name node-0000")).expect_success();
+        testnet
+            .spawn_command("roster sign testnet/roster.bin --yes --key testnet/testnet-authority.key")
+            .expect_success();
+        wait_until("the roster is applied", || {
+            testnet.spawn_client(1, "roster apply testnet/roster.bin").wait_for_exit().success()
+        });
+    }
+    std::fs::rename(testnet.resolve_path("rotated/node.key"), testnet.resolve_path("testnet/node-0000/node.key"))
+        .unwrap();
+    let _member = testnet.spawn_client(0, "run");
+    wait_until("the update has failed", || {
+        let mut outbox = testnet.spawn_client(0, "outbox --json");
+        outbox.wait_for_exit().success() && outbox.read_stdout().contains("before this member's revocation")
+    });
+    testnet.spawn_client(0, "publish --timeout-ms 60000 --subject road/9 /dev/null").expect_success();
+}
+
+#[test]
 fn commands_that_the_testnet_prints_show_the_state_and_the_map() {
     let mut testnet = Testnet::start(4);
     testnet.supervisor.send_signal(Signal::INT);

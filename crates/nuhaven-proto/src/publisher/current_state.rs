@@ -1,0 +1,78 @@
+//! What the current state decides about an own update: whether it fits the share, and what its links may cite.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use super::api::FailureCause;
+use super::outbox::{Body, Number, Request};
+use super::{Context, Phase, Publisher};
+use crate::current_state::{OwnChange, ShareQuery, Stage};
+use crate::message::Header;
+use crate::roster::RosterHistory;
+use crate::timeouts::STALL_TIMEOUT;
+use crate::types::Now;
+
+impl Publisher {
+    /// Decides whether `request` may be signed next. Only an update that may grow the state waits until that is complete.
+    pub(super) fn poll_share(&self, context: &mut Context<'_>, request: &Request) -> Poll<Result<(), FailureCause>> {
+        // Receivers remove expired entries by the update's timestamp.
+        let now = Now { unix_micros: context.now.unix_micros.min(request.timestamp_micros), ..context.now };
+        let change = OwnChange::new(request.attributes.decode(), request.payload_size, true);
+        let change = change.filter(|change| change.get_payload_size(now.unix_micros).is_some());
+        let (Some(state), Some(change), Phase::Signing(continuation)) = (&mut context.state, &change, self.phase)
+        else {
+            return Poll::Ready(Ok(()));
+        };
+        if !state.poll_own_entries(self.is_history_known) {
+            return Poll::Pending;
+        }
+        let list_pending = || {
+            let pending = self.outbox.iter_signed(None).filter(|&(number, _)| !self.outbox.get(number).is_saved);
+            pending.filter_map(|(_, header)| OwnChange::from_header(header)).collect()
+        };
+        let (stage, roster) = (Stage::Signed(continuation.term), context.rosters.current().roster());
+        let result = state.check_own_change(ShareQuery { stage, now, roster, change }, list_pending);
+        Poll::Ready(result.map_err(|_| FailureCause::StateFull))
+    }
+
+    /// Continues the wait for the state of an update that was accepted at `accepted_at` on the voting clock, or ends it.
+    pub(super) fn limit_state_wait<T>(&self, accepted_at: Duration) -> Result<Option<T>, FailureCause> {
+        if self.voting_time < accepted_at + STALL_TIMEOUT { Ok(None) } else { Err(FailureCause::StateIncomplete) }
+    }
+
+    /// Resolves the links of a queued update to entries whose records are pruned. Returns whether it has found one.
+    pub(super) fn resolve_entry_links(&mut self, context: &mut Context<'_>, number: Number) -> bool {
+        let (Some(state), Some(request)) = (&context.state, self.outbox.get(number).request()) else { return false };
+        let mut links = request.links.clone();
+        for link in links.iter_mut().filter(|link| link.update.is_none()) {
+            link.update = state.find_by_id(link.id);
+        }
+        let has_found = links != request.links;
+        if has_found {
+            let body = Body::Unsigned(Box::new(Request { links, ..request.clone() }));
+            self.outbox.modify(context.log, number, |update| update.body = body);
+        }
+        has_found
+    }
+
+    /// Decides whether a revocation keeps the update of `original` out of the state. A reinstatement needs a new key.
+    pub(super) fn poll_revocation(&self, rosters: &RosterHistory, original: &Header) -> Poll<bool> {
+        let (slot, values) = (original.slot(), original.attribute_values());
+        let version = slot.seq.roster_version();
+        if values.subject.is_none() || values.cancel || rosters.get_signing_key(slot) == Some(self.signing_key()) {
+            return Poll::Ready(false);
+        }
+        let mut later = rosters.iter().map(|signed| signed.roster()).filter(|roster| roster.version > version);
+        match later.any(|roster| roster.members.get(slot.sender.index()).is_some_and(|member| member.is_revoked)) {
+            false if rosters.find_missing_version() > Some(version) => Poll::Pending,
+            is_revoked => Poll::Ready(is_revoked),
+        }
+    }
+}
+
+impl Context<'_> {
+    /// Returns whether an unknown id may name an entry that this node has yet to fetch.
+    pub(super) fn poll_state_fetching(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| state.poll_fetching())
+    }
+}
