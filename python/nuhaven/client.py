@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import os
+import re
 from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -16,6 +17,8 @@ from .errors import PublishError
 
 FilePath = str | os.PathLike[str]
 TEXT_TYPE = "text/plain; charset=utf-8"
+OTHER_CHARSET = re.compile(r"""\s*;\s*charset=(?!"?utf-?8\b)[^;]*""", re.IGNORECASE)
+OTHER_XML_ENCODING = re.compile(r"""<\?xml[^>]*\sencoding\s*=\s*["'](?!utf-?8["'])""", re.IGNORECASE)
 LOGGER = logging.getLogger("nuhaven")
 
 
@@ -141,9 +144,11 @@ def _encode_text(update: Update | str | bytes) -> Update:
         update = Update(update)
     if not isinstance(update.payload, str):
         return update
-    return msgspec.structs.replace(
-        update, payload=update.payload.encode(), content_type=update.content_type or TEXT_TYPE
-    )
+    content_type = OTHER_CHARSET.sub("; charset=utf-8", update.content_type or TEXT_TYPE)
+    # The parameter overrides a declaration that names the encoding of the text's source file.
+    if "charset=" not in content_type.lower() and OTHER_XML_ENCODING.match(update.payload):
+        content_type += "; charset=utf-8"
+    return msgspec.structs.replace(update, payload=update.payload.encode(), content_type=content_type)
 
 
 def _restore_update(fields: dict[str, Any]) -> Update:

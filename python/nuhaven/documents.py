@@ -24,7 +24,10 @@ class Update(_UpdatePayload, kw_only=True):
     """
 
     content_type: str | None = None
-    """By default plain text for a `str`, and application/octet-stream for `bytes`."""
+    """By default plain text for a `str`, and application/octet-stream for `bytes`.
+
+    A `str` gets `charset=utf-8` if this type or its XML declaration names another encoding.
+    """
     links: Sequence[str] = ()
     """The ids of messages that every node must deliver before this one."""
     subject: str | None = None

@@ -42,6 +42,18 @@ class PublishingTest(unittest.TestCase):
         self.assertEqual(self.client.list_history(Filter(near=(-33.75, 150.7, 10), min_priority="urgent")), [record])
         self.assertEqual(self.client.list_history(Filter(near=(0, 0, 10), min_priority="urgent")), [])
 
+    def test_text_that_names_another_encoding_arrives_unchanged(self) -> None:
+        for encoding, content_type, expected_type in [
+            ("ISO-8859-1", "text/xml", "text/xml; charset=utf-8"),
+            ("ISO-8859-1", 'text/xml;Charset="latin1"; a=b', "text/xml; charset=utf-8; a=b"),
+            ("UTF-8", "text/xml", "text/xml"),
+        ]:
+            text = f"<?xml version='1.0' encoding='{encoding}'?><a>Überflutung</a>"
+            record = self.client.get_message(
+                self.client.publish(Update(text, content_type=content_type), timeout=60).id
+            )
+            self.assertEqual((record.text, record.content_type), (text, expected_type))
+
     def test_large_payload_is_compressed_and_binary_has_no_text(self) -> None:
         content = b"\xff\x00" * 200_000
         record = self.client.get_message(self.client.publish(content, timeout=60).id)

@@ -3,6 +3,8 @@
 use geojson::Position;
 use nuhaven_proto::message::BoundingBox;
 
+use crate::rings::{count_crossings, find_enclosed_pole};
+
 /// GIS software writes coordinates such as 180.00000000000006.
 const ROUNDING_TOLERANCE_DEGREES: f64 = 1e-6;
 
@@ -14,7 +16,7 @@ pub fn check_position(longitude: f64, latitude: f64) -> Result<(), String> {
     invalid.map_or(Ok(()), |(name, value, max)| Err(format!("{name} {value:?} is outside the range -{max} to {max}")))
 }
 
-/// Returns the box of connected `positions`, whose longitudes may continue past the antimeridian.
+/// Returns the box of connected `positions`.
 ///
 /// An edge that spans over 180 degrees may be meant in either direction, so the box then has every longitude.
 pub fn enclose_path(positions: &[Position]) -> Option<BoundingBox> {
@@ -23,9 +25,16 @@ pub fn enclose_path(positions: &[Position]) -> Option<BoundingBox> {
         values.clone().reduce(f64::min).zip(values.reduce(f64::max))
     };
     let ((west, east), (south, north)) = (find_range(0)?, find_range(1)?);
-    let is_global = east - west >= 360.0 || positions.windows(2).any(|edge| (edge[1][0] - edge[0][0]).abs() > 180.0);
+    let is_global = positions.windows(2).any(|edge| count_crossings(edge) != 0);
     let [west, east] = if is_global { [-180.0, 180.0] } else { [west, east].map(wrap_longitude) };
     BoundingBox::new(west, south.clamp(-90.0, 90.0), east, north.clamp(-90.0, 90.0)).ok()
+}
+
+/// Like [`enclose_path`]. The box of a ring around a pole reaches that pole.
+pub fn enclose_ring(ring: &[Position]) -> Option<BoundingBox> {
+    let [west, south, east, north] = enclose_path(ring)?.to_array();
+    let pole = find_enclosed_pole(ring).unwrap_or(south);
+    BoundingBox::new(west, south.min(pole), east, north.max(pole)).ok()
 }
 
 /// The result omits the widest range of longitudes that no box has, so it may cross the antimeridian.
@@ -45,7 +54,7 @@ pub fn enclose_boxes(boxes: &[BoundingBox]) -> Option<BoundingBox> {
     BoundingBox::new(west, south, east, north).ok()
 }
 
-fn wrap_longitude(longitude: f64) -> f64 {
+pub fn wrap_longitude(longitude: f64) -> f64 {
     if longitude.abs() <= 180.0 + ROUNDING_TOLERANCE_DEGREES {
         longitude.clamp(-180.0, 180.0)
     } else {

@@ -3,11 +3,14 @@
 //! Every input is untrusted. The caller bounds its size, and each parser limits what costs more than its size.
 
 pub mod cap;
+pub mod detect;
 mod extent;
 pub mod feed;
 mod map;
+mod rings;
 mod text;
 
+pub use extent::enclose_boxes;
 use geojson::FeatureCollection;
 use nuhaven_proto::message::{BoundingBox, MAX_SUBJECT_SIZE, Priority};
 pub use text::{decode_text, find_encoding};
@@ -47,7 +50,7 @@ impl Document {
     pub fn parse(content: &[u8], content_type: &str) -> Result<Option<Self>, FormatError> {
         let decode = || text::decode_document(content, content_type);
         let parse_map = || Map::parse(&decode()?).map(Self::Map);
-        let media_type = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
+        let media_type = get_media_type(content_type).to_ascii_lowercase();
         let (format, result) = match media_type.as_str() {
             CAP_MEDIA_TYPE => ("CAP alert", decode().and_then(|text| Ok(Alert::parse(&text)?.map(Self::Alert)))),
             GEOJSON_MEDIA_TYPE => ("GeoJSON", parse_map().map(Some)),
@@ -57,7 +60,7 @@ impl Document {
         result.map_err(|cause| FormatError { format, cause: abbreviate_cause(cause) })
     }
 
-    /// For an alert that references others, [`Alert::continue_thread`] completes the result.
+    /// A node completes those of an alert from the alerts that it references.
     pub fn derive_attributes(&self) -> DerivedAttributes {
         match self {
             Self::Alert(alert) => alert.derive_attributes(),
@@ -67,13 +70,24 @@ impl Document {
 
     /// An alert has one feature for each `<info>`, or one without a geometry if it has none.
     pub fn into_features(self) -> FeatureCollection {
-        let bbox = self.derive_attributes().bbox.map(|bbox| bbox.to_array().into());
-        let features = match self {
+        let mut features = match self {
             Self::Alert(alert) => alert.into_features(),
             Self::Map(map) => map.features,
         };
+        features.iter_mut().filter_map(|feature| feature.geometry.as_mut()).for_each(rings::orient_rings);
+        let boxes = features.iter().filter_map(|feature| map::enclose_geometry(feature.geometry.as_ref()?));
+        let bbox = enclose_boxes(&Vec::from_iter(boxes)).map(|bbox| bbox.to_array().into());
         FeatureCollection { bbox, features, foreign_members: None }
     }
+}
+
+fn get_media_type(content_type: &str) -> &str {
+    content_type.split(';').next().unwrap_or_default().trim()
+}
+
+/// Ignores the parameters and the letter case of `content_type`.
+pub fn has_media_type(content_type: &str, media_type: &str) -> bool {
+    get_media_type(content_type).eq_ignore_ascii_case(media_type)
 }
 
 /// Keeps both ends of `cause`, which have the position and the expected value.

@@ -1,13 +1,13 @@
 //! GeoJSON, by RFC 7946.
 
-use geojson::{Feature, GeoJson, Geometry, GeometryValue, JsonObject, Position, feature::Id};
+use geojson::{Feature, GeoJson, Geometry, GeometryValue, JsonObject, JsonValue, Position, feature::Id};
 use nuhaven_proto::message::BoundingBox;
 
-use crate::extent::{check_position, enclose_boxes, enclose_path};
+use crate::extent::{check_position, enclose_boxes, enclose_path, enclose_ring};
 use crate::{DerivedAttributes, create_subject};
 
 /// The codes of WGS 84, and of NAD83, ETRS89, GDA94 and GDA2020, whose degrees differ from it by a few meters.
-const GEOGRAPHIC_CRS_CODES: [&str; 7] = ["CRS84", "4326", "4979", "4269", "4258", "4283", "7844"];
+const GEOGRAPHIC_CRS_CODES: [&str; 9] = ["CRS84", "CRS84h", "CRS83", "4326", "4979", "4269", "4258", "4283", "7844"];
 /// An object of 5 bytes takes about 700 in memory. 1 MiB of point features has about 40,000.
 const MAX_OBJECT_COUNT: usize = 65_536;
 const CRS_ADVICE: &str = "export the map in WGS 84 (EPSG:4326), with the longitude first";
@@ -42,13 +42,16 @@ impl Map {
                 (collection.features, None)
             }
         };
-        let mut boxes = Vec::new();
+        let (mut boxes, mut is_located) = (Vec::new(), true);
         for (index, feature) in features.iter().enumerate() {
             check_crs(&feature.foreign_members)?;
+            let box_count = boxes.len();
             let result = feature.geometry.as_ref().map_or(Ok(()), |geometry| add_geometry(geometry, &mut boxes));
             result.map_err(|cause| format!("feature {}: {cause}", index + 1))?;
+            is_located &= boxes.len() > box_count;
         }
-        Ok(Self { features, subject, bbox: enclose_boxes(&boxes) })
+        // An unlocated feature may be anywhere, and no filter may hide it.
+        Ok(Self { features, subject, bbox: enclose_boxes(&boxes).filter(|_| is_located) })
     }
 
     pub(crate) fn derive_attributes(&self) -> DerivedAttributes {
@@ -58,12 +61,27 @@ impl Map {
 
 /// The `crs` member is from the specification of 2008, and GIS software still writes it.
 fn check_crs(members: &Option<JsonObject>) -> Result<(), String> {
-    let Some(name) = members.as_ref().and_then(|members| members.get("crs")?.pointer("/properties/name")?.as_str())
-    else {
-        return Ok(());
+    let Some(crs) = members.as_ref().and_then(|members| members.get("crs")) else { return Ok(()) };
+    let is_known = |code: &str| GEOGRAPHIC_CRS_CODES.iter().any(|known| known.eq_ignore_ascii_case(code));
+    let properties = crs.get("properties").and_then(JsonValue::as_object);
+    let name = ["name", "code", "urn", "href"].into_iter().find_map(|key| properties?.get(key)).unwrap_or(crs);
+    let is_geographic = match name {
+        // A link ends in the code or in a format, as in `/ref/epsg/4326/proj4/`.
+        JsonValue::String(link) if crs["type"] == "link" => link.split('/').any(is_known),
+        JsonValue::String(name) => {
+            ["CRS:84", "CRS:83"].contains(&&**name) || name.rsplit([':', '/']).next().is_some_and(is_known)
+        }
+        JsonValue::Number(code) if crs.is_object() => is_known(&code.to_string()),
+        _ => !crs.is_object(),
     };
-    let is_geographic = name.rsplit([':', '/']).next().is_some_and(|code| GEOGRAPHIC_CRS_CODES.contains(&code));
-    if is_geographic { Ok(()) } else { Err(format!("crs {name:?} is not supported; {CRS_ADVICE}")) }
+    if is_geographic { Ok(()) } else { Err(format!("crs {name} is not supported; {CRS_ADVICE}")) }
+}
+
+/// Returns the box of a valid `geometry`.
+pub(crate) fn enclose_geometry(geometry: &Geometry) -> Option<BoundingBox> {
+    let mut boxes = Vec::new();
+    add_geometry(geometry, &mut boxes).ok()?;
+    enclose_boxes(&boxes)
 }
 
 /// Validates `geometry`, and adds the box of each of its parts to `boxes`.
@@ -92,7 +110,8 @@ fn add_line(positions: &[Position], boxes: &mut Vec<BoundingBox>) -> Result<(), 
 }
 
 fn add_ring(positions: &[Position], boxes: &mut Vec<BoundingBox>) -> Result<(), String> {
-    add_path(positions, boxes)?;
+    check_positions(positions)?;
+    boxes.extend(enclose_ring(positions));
     check_ring(positions)
 }
 
@@ -107,12 +126,17 @@ pub(crate) fn check_ring(positions: &[Position]) -> Result<(), String> {
 }
 
 fn add_path(positions: &[Position], boxes: &mut Vec<BoundingBox>) -> Result<(), String> {
+    check_positions(positions)?;
+    boxes.extend(enclose_path(positions));
+    Ok(())
+}
+
+fn check_positions(positions: &[Position]) -> Result<(), String> {
     for position in positions {
         let &[longitude, latitude, ..] = position.as_slice() else {
             return Err(format!("position {:?} lacks a longitude or a latitude", position.as_slice()));
         };
         check_position(longitude, latitude).map_err(|cause| format!("{cause}; {CRS_ADVICE}"))?;
     }
-    boxes.extend(enclose_path(positions));
     Ok(())
 }

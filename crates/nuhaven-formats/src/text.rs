@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use encoding_rs::{Encoding, UTF_8};
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 use mime::{CHARSET, Mime};
 use quick_xml::{Reader, events::Event};
 
@@ -19,6 +19,12 @@ pub fn find_encoding(payload: &[u8], content_type: &str) -> &'static Encoding {
 }
 
 fn find_xml_encoding(payload: &[u8]) -> Option<&'static Encoding> {
+    // XML 1.0, appendix F.
+    match payload {
+        [b'<', 0, 1..=255, 0, ..] => return Some(UTF_16LE),
+        [0, b'<', 0, 1..=255, ..] => return Some(UTF_16BE),
+        _ => {}
+    }
     let prefix = payload.utf8_chunks().next()?.valid();
     let Event::Decl(declaration) = Reader::from_str(prefix).read_event().ok()? else { return None };
     // A declaration that is readable as ASCII is not in UTF-16, whatever it says.

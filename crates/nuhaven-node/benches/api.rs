@@ -59,6 +59,8 @@ enum Scenario {
     Search { record_count: u32 },
     /// Queue updates at a recovering node, and then let it sign them
     Queue { update_count: usize },
+    /// CAP revisions among many alerts of the publisher and of another member, and the feeds
+    Alerts { alert_count: usize },
     #[command(hide = true)]
     Node { config_file: PathBuf },
 }
@@ -74,6 +76,7 @@ fn main() -> Result<()> {
         Scenario::Replay { record_count } => measure_replay(record_count, size, &query),
         Scenario::Search { record_count } => measure_search(record_count, size),
         Scenario::Queue { update_count } => measure_queue(update_count, size),
+        Scenario::Alerts { alert_count } => measure_alerts(alert_count, size),
         Scenario::Node { config_file } => nuhaven_node::run(&Config::load(&config_file)?),
     }
 }
@@ -230,6 +233,58 @@ fn measure_queue(update_count: usize, size: usize) -> Result<()> {
     Ok(())
 }
 
+/// The times include the broadcast, so compare them with those of a plain update.
+fn measure_alerts(alert_count: usize, size: usize) -> Result<()> {
+    let mut network = Network::create(4)?;
+    network.start("/readyz")?;
+    for (node, prefix) in network.nodes.iter().zip(["own", "other"]) {
+        let start = Instant::now();
+        for indexes in Vec::from_iter(0..alert_count).chunks(2000) {
+            node.publish_alerts(indexes.iter().map(|index| format_alert(&format!("{prefix}-{index}"), "", size)))?;
+        }
+        println!("{alert_count} {prefix} alerts in batches: {:.2?}", start.elapsed());
+    }
+    let time_revisions = |node: &Node, prefix: &str, count: usize| {
+        let durations = (0..count).map(|_| {
+            let (start, reference) = (Instant::now(), format!("{prefix}-{}", rand::random_range(0..alert_count)));
+            node.publish_alerts([format_alert(&rand::random::<u64>().to_string(), &reference, size)])?;
+            Ok(start.elapsed())
+        });
+        print_percentiles(&format!("{count} revisions of {prefix} alerts"), durations.collect::<Result<_>>()?);
+        anyhow::Ok(())
+    };
+    let node = &network.nodes[0];
+    time_request("plain update", || node.publish(size, 10_000).map(|()| String::new()))?;
+    ["own", "other", "unknown"].into_iter().try_for_each(|prefix| time_revisions(node, prefix, 200))?;
+    println!("resident {:.1} MB", node.read_metric("process_resident_memory_bytes")? / 1e6);
+    for name in ["cap.atom", "current.geojson"] {
+        let start = Instant::now();
+        let feed_size = node.get_text(&format!("/v1/feeds/{name}?sender=node-0000"))?.len();
+        println!("{name}: {:.1} MB in {:.2?}", feed_size as f64 / 1e6, start.elapsed());
+    }
+    println!("at a member without alerts:");
+    [1, 200].into_iter().try_for_each(|count| time_revisions(&network.nodes[2], "other", count))?;
+    network.nodes[0].stop_process();
+    network.start("/readyz")?;
+    [1, 200].into_iter().try_for_each(|count| time_revisions(&network.nodes[0], "own", count))
+}
+
+/// Returns an `Update` of `reference`, or an `Alert` if that is empty, of about `size` bytes.
+fn format_alert(identifier: &str, reference: &str, size: usize) -> String {
+    let (message_type, references) = match reference {
+        "" => ("Alert", String::new()),
+        _ => ("Update", format!("a,{reference},2020-01-01T00:00:00-00:00")),
+    };
+    format!(
+        "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>{identifier}</identifier><sender>a</sender>\
+         <sent>2020-01-01T00:00:00-00:00</sent><status>Actual</status><msgType>{message_type}</msgType>\
+         <scope>Public</scope><references>{references}</references><info><category>Met</category><event>Flood</event>\
+         <urgency>Future</urgency><severity>Minor</severity><certainty>Likely</certainty><description>{}</description>\
+         <area><areaDesc>Valley</areaDesc><polygon>1,1 1,2 2,2 1,1</polygon></area></info></alert>",
+        "x".repeat(size.saturating_sub(512))
+    )
+}
+
 fn start_node_with_log(record_count: u32, size: usize) -> Result<Network> {
     let mut network = Network::create(LOG_SENDER_COUNT)?;
     write_log(&network, record_count, size)?;
@@ -345,6 +400,28 @@ impl Node {
         Ok(())
     }
 
+    fn publish_alerts(&self, alerts: impl IntoIterator<Item = String>) -> Result<()> {
+        let lines = alerts.into_iter().map(|alert| {
+            let payload = base64_simd::STANDARD.encode_to_string(alert);
+            format!(
+                "{}\n",
+                serde_json::json!({"payload": payload, "content_type": "application/cap+xml", "derive": true})
+            )
+        });
+        let request = self.client.post(self.config.get_api_url() + "/v1/batches").bearer_auth(&self.token);
+        let answers = request.body(String::from_iter(lines)).send()?.error_for_status()?.text()?;
+        let unsaved = answers.lines().find(|answer| !answer.contains(r#""state":"saved""#));
+        ensure!(unsaved.is_none(), "an alert is not saved: {unsaved:?}");
+        Ok(())
+    }
+
+    fn stop_process(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+
     /// Returns the body of an HTTP/1.0 response, which has no chunk framing.
     fn open_stream(&self, query: &str) -> Result<BufReader<TcpStream>> {
         let mut socket = TcpStream::connect(self.config.api.listen)?;
@@ -384,9 +461,6 @@ impl Node {
 
 impl Drop for Node {
     fn drop(&mut self) {
-        if let Some(process) = &mut self.process {
-            let _ = process.kill();
-            let _ = process.wait();
-        }
+        self.stop_process();
     }
 }

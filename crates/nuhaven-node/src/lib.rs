@@ -3,6 +3,7 @@
 //! A node has three threads. The engine thread runs the socket, the transport and the protocol. The disk thread
 //! writes and syncs the log. The calling thread serves HTTP.
 
+mod alerts;
 pub mod allocator;
 mod api;
 pub mod atomic_file;

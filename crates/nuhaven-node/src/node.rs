@@ -11,6 +11,7 @@ use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_store::{DiskFileSystem, FileSystem};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::alerts::{Alerts, Follower};
 use crate::api::{self, Tokens};
 use crate::config::Config;
 use crate::config_check::IMPLICIT_TOKENS_WARNING;
@@ -154,6 +155,15 @@ pub fn run_until(
     }
     runtime.spawn(roster_backup.write_changes(handle.clone(), configured_roster));
     runtime.spawn(state_service.run_jobs(handle.clone()));
+    let alerts = Alerts::default();
+    let follower = Follower {
+        alerts: alerts.clone(),
+        member_id,
+        handle: handle.clone(),
+        reader: reader.clone(),
+        state: state.clone(),
+    };
+    runtime.spawn(follower.follow_log());
     runtime.spawn(disk.clone().report_space(handle.clone()));
     let reloader = Reloader {
         config: stated_config,
@@ -162,8 +172,15 @@ pub fn run_until(
         handle: handle.clone(),
     };
     runtime.spawn(reloader.handle_signals(hangup));
-    let router =
-        api::create_router(member_id, handle.clone(), (reader.clone(), state.clone()), clock, tokens, disk, &server);
+    let router = api::create_router(
+        member_id,
+        handle.clone(),
+        (reader.clone(), state.clone(), alerts),
+        clock,
+        tokens,
+        disk,
+        &server,
+    );
     let end_waits = async || drop(handle.call(|event_loop| event_loop.limit_publish_timeouts(Duration::ZERO)).await);
     let serve = server.serve(router, end_waits, async {
         tokio::select! {

@@ -2,17 +2,13 @@
 
 use std::{ffi::OsStr, path::Path};
 
-use nuhaven_formats::{CAP_MEDIA_TYPE, decode_text, find_encoding};
-use quick_xml::{NsReader, events::Event, name::ResolveResult};
-
-/// A version number follows each.
-const CAP_NAMESPACE_PREFIXES: [&str; 2] = ["urn:oasis:names:tc:emergency:cap:", "http://www.incident.com/cap/"];
+use nuhaven_formats::{CAP_MEDIA_TYPE, decode_text, detect::is_cap_alert};
 
 /// Returns the type for the extension of `path`, or a generic one if that is unknown or ambiguous.
 ///
 /// A CAP alert is recognized by its root element, as in the console, because its file usually ends in `.xml`.
 pub fn guess_content_type(path: Option<&Path>, payload: &[u8]) -> &'static str {
-    if is_cap_alert(&find_encoding(payload, "").decode(payload).0) {
+    if is_cap_alert(payload) {
         return CAP_MEDIA_TYPE;
     }
     let generic = if str::from_utf8(payload).is_ok() || decode_text(payload, "").is_some() {
@@ -51,23 +47,6 @@ pub fn guess_content_type(path: Option<&Path>, payload: &[u8]) -> &'static str {
     }
 }
 
-fn is_cap_alert(text: &str) -> bool {
-    let mut reader = NsReader::from_str(text);
-    loop {
-        match reader.read_resolved_event() {
-            Ok((ResolveResult::Bound(namespace), Event::Start(root) | Event::Empty(root))) => {
-                let namespace = namespace.into_inner();
-                let mut versions = CAP_NAMESPACE_PREFIXES.iter().filter_map(|prefix| namespace.strip_prefix(prefix));
-                return root.local_name().into_inner() == "alert"
-                    && versions.any(|version| version.starts_with(|character: char| character.is_ascii_digit()));
-            }
-            Ok((_, Event::Decl(_) | Event::Comment(_) | Event::PI(_) | Event::DocType(_))) => {}
-            Ok((_, Event::Text(text))) if text.trim().is_empty() => {}
-            _ => return false,
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -78,13 +57,15 @@ mod tests {
         format!("<?xml version='1.0' encoding='{label}'?>\r\n{ALERT}")
     }
 
-    fn list_encoded_alerts() -> [Vec<u8>; 5] {
+    fn list_encoded_alerts() -> [Vec<u8>; 7] {
         [
             ALERT.into(),
             format!("\u{feff}{}", declare_encoding("ISO-8859-1")).into(),
             encoding_rs::WINDOWS_1252.encode(&declare_encoding("ISO-8859-1")).0.into(),
             declare_encoding("UTF-16").into(),
             format!("\u{feff}{}", declare_encoding("UTF-16")).encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            declare_encoding("UTF-16LE").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            ALERT.encode_utf16().flat_map(u16::to_be_bytes).collect(),
         ]
     }
 

@@ -86,13 +86,16 @@ fn summarize_document(document: Document) -> String {
     let is_alert = matches!(document, Document::Alert(_));
     let features = document.into_features().features;
     let mut lines = Vec::new();
-    for feature in features.iter().take(MAX_SUMMARY_FEATURE_COUNT) {
+    // Any <info> of an alert may be the one that applies to the reader.
+    for feature in features.iter().take(if is_alert { usize::MAX } else { MAX_SUMMARY_FEATURE_COUNT }) {
         let find_text = |names: &[&str]| names.iter().find_map(|name| feature.property(name)?.as_str());
         let status = find_text(&["status"]).filter(|status| is_alert && *status != "Actual");
         lines.extend(status.map(|status| format!("Not an actual alert: {status}")));
+        let scope = find_text(&["scope"]).filter(|scope| is_alert && *scope != "Public");
+        lines.extend(scope.map(|scope| format!("Not a public alert: {scope}")));
         lines.extend(SUMMARY_PROPERTIES.into_iter().filter_map(find_text).map(str::to_owned));
     }
-    if !is_alert || features.len() > MAX_SUMMARY_FEATURE_COUNT {
+    if !is_alert {
         lines.push(format!("feature count: {}; `nuhaven state --feed geojson` prints the shapes", features.len()));
     }
     lines.join("\n")

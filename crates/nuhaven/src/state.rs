@@ -4,6 +4,7 @@ use anyhow::{Result, anyhow, ensure};
 use futures_util::{FutureExt, StreamExt};
 use nuhaven_client::types::{Delivery, StreamLine};
 use nuhaven_client::{Client, Error, Feed, FeedResponse, IncompleteSenders, StateEvent, StreamOptions};
+use nuhaven_formats::feed::insert_base_url;
 
 use crate::connection::NodeArguments;
 use crate::output::{buffer_bytes, escape_line, flush_stdout, print_diagnostic, replace_controls};
@@ -47,9 +48,11 @@ pub async fn print_state(arguments: Arguments, json: bool) -> Result<()> {
     }
     if let Some(format) = feed {
         let feed = if matches!(format, FeedFormat::Atom) { Feed::CapAtom } else { Feed::GeoJson };
-        let response = client.read_feed(feed, &options.filter, provisional).await.map_err(convert_error)?;
+        let mut response = client.read_feed(feed, &options.filter, provisional).await.map_err(convert_error)?;
         warn_if_incomplete(&response.incomplete_senders);
-        return print_feed(response, feed).await;
+        let is_atom = matches!(feed, Feed::CapAtom);
+        let prefix = if is_atom { read_atom_prefix(&client, &mut response).await? } else { Vec::new() };
+        return print_feed(prefix, response, feed).await;
     }
     let mut state = client.read_state(&options, provisional).await.map_err(convert_error)?;
     warn_if_incomplete(&state.incomplete_senders);
@@ -64,6 +67,20 @@ pub async fn print_state(arguments: Arguments, json: bool) -> Result<()> {
         print_diagnostic!("No current update matches. Only an update with a subject is in the current state.");
     }
     Ok(())
+}
+
+/// Returns the start of the feed with a base for its relative links, which a saved file would lack.
+async fn read_atom_prefix(client: &Client, response: &mut FeedResponse) -> Result<Vec<u8>> {
+    let (scheme, suffix) = client.url().split_once("://").expect("the client has checked the scheme");
+    // The output must not contain a password.
+    let host_start = suffix.split('/').next().and_then(|authority| authority.rfind('@')).map_or(0, |index| index + 1);
+    let (mut prefix, url) = (Vec::new(), format!("{scheme}://{}/v1/feeds/cap.atom", &suffix[host_start..]));
+    loop {
+        prefix.extend(response.read_chunk().await?.ok_or(Error::StreamClosed)?);
+        if let Some(prefix) = insert_base_url(&prefix, &url) {
+            return Ok(prefix);
+        }
+    }
 }
 
 async fn print_changes(client: &Client, options: StreamOptions, json: bool) -> Result<()> {
@@ -98,21 +115,21 @@ fn warn_if_incomplete(senders: &IncompleteSenders) {
     }
 }
 
-/// Prints the feed with its terminal controls as escapes of its own syntax, so it keeps its meaning.
-async fn print_feed(mut response: FeedResponse, feed: Feed) -> Result<()> {
+/// Prints the feed with its terminal controls as escapes of its own syntax, so it keeps its meaning. It starts with `bytes`.
+async fn print_feed(mut bytes: Vec<u8>, mut response: FeedResponse, feed: Feed) -> Result<()> {
     let escape_control = |character: char| match feed {
         // Both formats escape these themselves wherever they are more than whitespace.
         _ if matches!(character, '\n' | '\t') => character.to_string(),
         Feed::CapAtom => format!("&#x{:x};", u32::from(character)),
         Feed::GeoJson => format!("\\u{:04x}", u32::from(character)),
     };
-    let mut bytes = Vec::new();
-    while let Some(chunk) = response.read_chunk().await? {
-        bytes.extend_from_slice(&chunk);
+    loop {
         // A chunk can end inside a character.
         let text = bytes.utf8_chunks().next().map_or("", |prefix| prefix.valid());
         buffer_bytes(replace_controls(text, escape_control).as_bytes())?;
         bytes.drain(..text.len());
+        let Some(chunk) = response.read_chunk().await? else { break };
+        bytes.extend_from_slice(&chunk);
     }
     ensure!(bytes.is_empty(), "the feed is not UTF-8");
     Ok(())

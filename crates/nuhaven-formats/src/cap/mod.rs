@@ -3,13 +3,15 @@
 mod attributes;
 mod schema;
 mod shapes;
+mod summary;
 
-use std::{collections::HashSet, fmt::Display};
+use std::{cmp::Reverse, collections::HashSet, fmt::Display};
 
 use geojson::{Feature, Geometry, JsonObject};
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp, civil::date, fmt::temporal::Pieces};
 use roxmltree::{Node, ParsingOptions};
 use shapes::{Shape, parse_circle, parse_polygon};
+pub use summary::{AlertName, AlertSummary};
 
 const NAMESPACES: [&str; 2] = ["urn:oasis:names:tc:emergency:cap:1.2", "urn:oasis:names:tc:emergency:cap:1.1"];
 const VERSION_1_0_NAMESPACE: &str = "http://www.incident.com/cap/1.0";
@@ -22,7 +24,7 @@ const MAX_CIRCLE_COUNT: usize = 1000;
 /// Every feature repeats these elements, so their size multiplies by the number of `<info>` elements.
 const MAX_NAME_SIZE: usize = 1024;
 const MAX_INFO_COUNT: usize = 1000;
-/// A node compares each with every alert that it searches.
+/// A node looks each up on its engine thread, and may add a cancellation for it.
 const MAX_REFERENCE_COUNT: usize = 1000;
 
 #[derive(Debug, PartialEq)]
@@ -30,13 +32,13 @@ pub struct Alert {
     pub id: AlertId,
     pub status: String,
     pub message_type: String,
+    pub scope: String,
     pub note: String,
     /// The earlier alerts that this one updates, cancels or answers, oldest first.
     pub references: Vec<AlertId>,
     pub infos: Vec<Info>,
 }
 
-/// A sender never reuses an identifier.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AlertId {
     pub sender: String,
@@ -65,9 +67,9 @@ struct Area {
     shapes: Vec<Shape>,
 }
 
-impl AlertId {
-    pub fn names_same_alert(&self, other: &Self) -> bool {
-        self.identifier == other.identifier && self.sender == other.sender
+impl Info {
+    pub(crate) fn describe_areas(&self) -> String {
+        Vec::from_iter(self.areas.iter().map(|area| area.description.as_str())).join("; ")
     }
 }
 
@@ -106,9 +108,13 @@ impl Alert {
             id,
             status: read_child(root, "status"),
             message_type: read_child(root, "msgType"),
+            scope: read_child(root, "scope"),
             note: read_child(root, "note"),
             references: parse_child(root, "references", parse_references)?.unwrap_or_default(),
-            infos: iter_children(root, "info").map(parse_info).collect::<Result<_, _>>()?,
+            infos: iter_children(root, "info")
+                .filter(|info| !is_empty(*info))
+                .map(parse_info)
+                .collect::<Result<_, _>>()?,
         }))
     }
 
@@ -120,6 +126,7 @@ impl Alert {
             ("sent", self.id.sent.to_string()),
             ("status", self.status),
             ("msgType", self.message_type),
+            ("scope", self.scope),
         ];
         let create_feature = |geometry, properties: Vec<(&str, String)>| {
             let properties = alert_properties.iter().cloned().chain(properties).filter(|(_, text)| !text.is_empty());
@@ -130,7 +137,7 @@ impl Alert {
             return vec![create_feature(None, vec![("note", self.note)])];
         }
         let convert_info = |info: Info| {
-            let descriptions: Vec<_> = info.areas.iter().map(|area| area.description.as_str()).collect();
+            let area_description = info.describe_areas();
             let properties = vec![
                 ("language", info.language),
                 ("event", info.event),
@@ -141,7 +148,7 @@ impl Alert {
                 ("headline", info.headline),
                 ("description", info.description),
                 ("instruction", info.instruction),
-                ("areaDesc", descriptions.join("; ")),
+                ("areaDesc", area_description),
             ];
             let shapes = info.areas.into_iter().flat_map(|area| area.shapes);
             let mut geometries: Vec<_> = shapes.map(|shape| shape.geometry).collect();
@@ -156,14 +163,20 @@ impl Alert {
     }
 }
 
+fn is_revision_type(message_type: &str) -> bool {
+    matches!(message_type, "Update" | "Cancel")
+}
+
 fn parse_info(node: Node<'_, '_>) -> Result<Info, String> {
+    let read_rating = |name| Some(read_child(node, name)).filter(|text| !text.is_empty()).unwrap_or("Unknown".into());
     Ok(Info {
         language: read_child(node, "language"),
         event: read_child(node, "event"),
-        urgency: read_child(node, "urgency"),
-        severity: read_child(node, "severity"),
-        certainty: read_child(node, "certainty"),
-        expires: parse_child(node, "expires", parse_time)?,
+        urgency: read_rating("urgency"),
+        severity: read_rating("severity"),
+        certainty: read_rating("certainty"),
+        expires: parse_child(node, "expires", |text| (!text.is_empty()).then(|| parse_time(text)).transpose())?
+            .flatten(),
         headline: read_child(node, "headline"),
         description: read_child(node, "description"),
         instruction: read_child(node, "instruction"),
@@ -173,7 +186,7 @@ fn parse_info(node: Node<'_, '_>) -> Result<Info, String> {
 
 fn parse_area(node: Node<'_, '_>) -> Result<Area, String> {
     // Weather services write an empty <polygon> for an area that has only geocodes.
-    let iter_shapes = |name| iter_children(node, name).filter(|child| !read_text(*child).is_empty());
+    let iter_shapes = |name| iter_children(node, name).filter(|child| !is_empty(*child));
     let polygons = iter_shapes("polygon").map(|child| parse_text(child, parse_polygon));
     let circles = iter_shapes("circle").map(|child| parse_text(child, parse_circle));
     Ok(Area { description: read_child(node, "areaDesc"), shapes: polygons.chain(circles).collect::<Result<_, _>>()? })
@@ -190,9 +203,10 @@ fn parse_references(text: &str) -> Result<Vec<AlertId>, String> {
     if references.len() > MAX_REFERENCE_COUNT {
         return Err(format!("has {} alerts; the limit is {MAX_REFERENCE_COUNT}", references.len()));
     }
-    references.sort_by_key(|reference| reference.sent);
+    references.sort_by_key(|reference| Reverse(reference.sent));
     let mut names = HashSet::new();
-    references.retain(|reference| names.insert((reference.sender.clone(), reference.identifier.clone())));
+    references.retain(|reference| names.insert(reference.compute_name()));
+    references.sort_by_key(|reference| reference.sent);
     Ok(references)
 }
 
@@ -205,9 +219,17 @@ fn parse_name(text: &str) -> Result<String, String> {
     Ok(text.to_owned())
 }
 
-/// CAP forbids `Z` and fractions of a second, but their meaning is clear.
+/// CAP forbids `Z` and fractions of a second, but their meaning is clear. Its schema allows the hour 24 and all of the
+/// year 9999, whose last day is beyond [`Timestamp::MAX`].
 fn parse_time(text: &str) -> Result<Timestamp, String> {
-    text.parse().map_err(|_| format!("{text:?} is not a time with an offset, such as 2027-01-08T05:00:00-00:00"))
+    let parse = || {
+        let start_of_day = text.replace("T24:00:00", "T00:00:00");
+        let pieces = Pieces::parse(&start_of_day).ok()?;
+        let local_time = pieces.date().to_datetime(pieces.time()?).duration_since(date(1970, 1, 1).into());
+        let seconds = if start_of_day == text { 0 } else { 24 * 3600 } - pieces.to_numeric_offset()?.seconds();
+        Timestamp::UNIX_EPOCH.saturating_add(local_time + SignedDuration::from_secs(seconds.into())).ok()
+    };
+    parse().ok_or_else(|| format!("{text:?} is not a time with an offset, such as 2027-01-08T05:00:00-00:00"))
 }
 
 fn iter_children<'a, 'input>(node: Node<'a, 'input>, name: &str) -> impl Iterator<Item = Node<'a, 'input>> {
@@ -218,6 +240,10 @@ fn iter_children<'a, 'input>(node: Node<'a, 'input>, name: &str) -> impl Iterato
 /// Joins the text around comments, and trims it.
 fn read_text(node: Node<'_, '_>) -> String {
     node.children().filter(Node::is_text).filter_map(|child| child.text()).collect::<String>().trim().to_owned()
+}
+
+fn is_empty(node: Node<'_, '_>) -> bool {
+    node.first_element_child().is_none() && read_text(node).is_empty()
 }
 
 fn read_child(node: Node<'_, '_>, name: &str) -> String {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use roxmltree::Node;
 
-use super::{create_error, iter_children, parse_time, read_text};
+use super::{create_error, is_empty, iter_children, parse_time, read_text};
 
 enum Content {
     Text,
@@ -87,12 +87,18 @@ pub fn check_alert(root: Node<'_, '_>) -> Result<(), String> {
     check_content(root, &Elements(ALERT))
 }
 
+/// Templates leave elements empty. That means the same as omitting them, or as a value that says nothing.
+fn may_be_empty((_, permitted_counts, content): &Element) -> bool {
+    permitted_counts.contains(&0) || matches!(content, Choice([.., "Unknown" | "Other"]))
+}
+
 /// The depth of the schema bounds the recursion. Extensions, such as a signature, have another namespace.
 fn check_content(node: Node<'_, '_>, content: &Content) -> Result<(), String> {
     let elements = if let Elements(elements) = content { *elements } else { &[] };
     for child in node.children().filter(Node::is_element) {
         let element = elements.iter().find(|(name, ..)| *name == child.tag_name().name());
         match (element, child.tag_name().namespace() == node.tag_name().namespace()) {
+            (Some(element), true) if is_empty(child) && may_be_empty(element) => {}
             (Some((_, _, content)), true) => check_content(child, content)?,
             (Some(_), false) => return Err(create_error(child, "is not in the CAP namespace of <alert>")),
             (None, false) if !elements.is_empty() => {}

@@ -3,34 +3,47 @@
 use geojson::{Geometry, Position};
 use nuhaven_proto::message::{BoundingBox, Circle};
 
-use crate::extent::{check_position, enclose_path};
+use crate::extent::{check_position, enclose_boxes, enclose_ring, wrap_longitude};
 use crate::map::check_ring;
+use crate::rings::{
+    compute_step, convert_bbox, count_crossings, create_polygons, cut_ring, find_enclosed_pole, is_cut,
+};
 
 const CIRCLE_EDGE_COUNT: u8 = 48;
 const EARTH_RADIUS_KILOMETERS: f64 = 6371.0088;
+/// A band across the antimeridian that is this many times as high as wide is the complement of a world-wide one.
+const MIN_SLIVER_RATIO: f64 = 100.0;
 
-/// A shape that crosses the antimeridian has longitudes beyond 180 degrees in `geometry`, so it stays connected.
 #[derive(Debug, PartialEq)]
 pub struct Shape {
     pub geometry: Geometry,
     pub bbox: BoundingBox,
 }
 
-/// Every edge takes the shorter direction, unless the ring then circles the Earth.
+/// CAP does not say in which direction an edge runs. It takes the shorter one, unless the polygon is a world-wide band.
 pub fn parse_polygon(text: &str) -> Result<Shape, String> {
     let ring = text.split_whitespace().map(parse_position).collect::<Result<Vec<_>, _>>()?;
     check_ring(&ring)?;
-    let (mut connected_ring, mut offset) = (ring.clone(), 0.0);
-    for (edge, end) in ring.windows(2).zip(connected_ring.iter_mut().skip(1)) {
-        let step = edge[1][0] - edge[0][0];
-        if step.abs() > 180.0 && step.abs() < 360.0 {
-            offset -= 360.0 * step.signum();
-        }
-        end[0] += offset;
-    }
-    let ring = if offset == 0.0 { connected_ring } else { ring };
-    let bbox = enclose_path(&ring).ok_or("has no position")?;
-    Ok(Shape { geometry: Geometry::new_polygon([ring]), bbox })
+    let (literal_bbox, pole) = (enclose_ring(&ring).ok_or("has no position")?, find_enclosed_pole(&ring));
+    let [_, south, _, north] = literal_bbox.to_array();
+    let mut long_edges = ring.windows(2).filter(|edge| count_crossings(edge) != 0);
+    // The edges of a band run along parallels. Its box must enclose both readings, because a small one hides a warning.
+    let may_be_band = long_edges.all(|edge| edge[0][1] == edge[1][1] || compute_step(edge) == 0.0);
+    let width = ring.windows(2).map(|edge| compute_step(edge).abs()).sum::<f64>() / 2.0;
+    let is_literal = match (ring.windows(2).map(count_crossings).sum::<i32>().abs(), pole) {
+        (0, _) => may_be_band && (is_cut(&ring) || width * MIN_SLIVER_RATIO < north - south),
+        (1, Some(pole)) => may_be_band && ring.iter().any(|position| position[1] * pole < 0.0),
+        _ => true,
+    };
+    let enclose_edge = |edge: &[Position]| {
+        let [west, east] = if compute_step(edge) < 0.0 { [edge[1][0], edge[0][0]] } else { [edge[0][0], edge[1][0]] };
+        BoundingBox::new(west, south, east, north).ok()
+    };
+    let edge_boxes = ring.windows(2).filter(|edge| compute_step(edge) != 0.0).filter_map(enclose_edge);
+    let short_bbox = (!may_be_band && !is_literal).then(|| enclose_boxes(&Vec::from_iter(edge_boxes))).flatten();
+    let bbox = short_bbox.unwrap_or(literal_bbox);
+    let geometry = if is_literal { create_polygons(vec![ring]) } else { cut_ring(&ring, pole) };
+    Ok(Shape { geometry, bbox })
 }
 
 /// A circle becomes a point if its radius is 0, its bounding box if it contains a pole, and otherwise a polygon.
@@ -44,10 +57,11 @@ pub fn parse_circle(text: &str) -> Result<Shape, String> {
     let bbox = BoundingBox::new(west, south, east, north).map_err(|error| error.to_string())?;
     let geometry = match bbox.to_array() {
         _ if radius == 0.0 => Geometry::new_point(center),
-        [west @ -180.0, south, east @ 180.0, north] => {
-            Geometry::new_polygon([[[west, south], [east, south], [east, north], [west, north], [west, south]]])
+        [-180.0, _, 180.0, _] => convert_bbox(bbox),
+        _ => {
+            let vertices = (0..=CIRCLE_EDGE_COUNT).map(|index| compute_vertex(&center, radius, index).into());
+            cut_ring(&Vec::from_iter(vertices), None)
         }
-        _ => Geometry::new_polygon([(0..=CIRCLE_EDGE_COUNT).map(|index| compute_vertex(&center, radius, index))]),
     };
     Ok(Shape { geometry, bbox })
 }
@@ -59,7 +73,7 @@ fn compute_vertex(center: &Position, radius_kilometers: f64, index: u8) -> [f64;
     let (center_sine, center_cosine) = center[1].to_radians().sin_cos();
     let sine = (center_sine * angle_cosine + center_cosine * angle_sine * bearing.cos()).clamp(-1.0, 1.0);
     let offset = (bearing.sin() * angle_sine * center_cosine).atan2(angle_cosine - center_sine * sine);
-    [center[0] + offset.to_degrees(), sine.asin().to_degrees()].map(round_degrees)
+    [wrap_longitude(center[0] + offset.to_degrees()), sine.asin().to_degrees()].map(round_degrees)
 }
 
 /// Rounds to about 0.1 m.
@@ -71,5 +85,5 @@ fn parse_position(text: &str) -> Result<Position, String> {
     let numbers = text.split_once(',').and_then(|(left, right)| left.parse().ok().zip(right.parse().ok()));
     let (latitude, longitude) = numbers.ok_or_else(|| format!("{text:?} is not LATITUDE,LONGITUDE without a space"))?;
     check_position(longitude, latitude).map_err(|cause| format!("{cause}; the order is LATITUDE,LONGITUDE"))?;
-    Ok([longitude, latitude].into())
+    Ok([longitude.clamp(-180.0, 180.0), latitude.clamp(-90.0, 90.0)].into())
 }

@@ -1,18 +1,19 @@
 //! CAP alerts.
 
+use nuhaven_formats::cap::AlertSummary;
 use nuhaven_formats::{CAP_MEDIA_TYPE, DerivedAttributes, Document};
-use nuhaven_proto::message::{AttributeValues, MAX_SUBJECT_SIZE, Priority};
+use nuhaven_proto::message::{MAX_SUBJECT_SIZE, Priority};
 use serde_json::{Value, json};
 
 use crate::{assert_refused, derive_bbox, list_saved_forms, parse_document};
 
-const ALERT: &str = include_str!("../samples/flood.cap");
-const POLYGON: &str = "<polygon>47.3,8.5 47.4,8.6 47.5,8.3 47.45,8.25 47.3,8.5</polygon>";
+pub const ALERT: &str = include_str!("../samples/flood.cap");
+pub const POLYGON: &str = "<polygon>47.3,8.5 47.4,8.6 47.5,8.3 47.45,8.25 47.3,8.5</polygon>";
 const REFERENCES: &str =
     "</scope><references>b,second,2020-01-02T00:00:00-00:00\n a,first,2020-01-01T00:00:00-00:00</references>";
 
 #[track_caller]
-fn edit_alert(replacements: &[(&str, &str)]) -> String {
+pub fn edit_alert(replacements: &[(&str, &str)]) -> String {
     replacements.iter().fold(ALERT.to_owned(), |text, (old, new)| {
         assert!(text.contains(old), "{old}");
         text.replace(old, new)
@@ -20,11 +21,11 @@ fn edit_alert(replacements: &[(&str, &str)]) -> String {
 }
 
 #[track_caller]
-fn parse_edited(replacements: &[(&str, &str)]) -> Document {
+pub fn parse_edited(replacements: &[(&str, &str)]) -> Document {
     parse_document(edit_alert(replacements), CAP_MEDIA_TYPE)
 }
 
-fn get_info_block() -> &'static str {
+pub fn get_info_block() -> &'static str {
     &ALERT[ALERT.find("<info>").unwrap()..ALERT.find("</alert>").unwrap()]
 }
 
@@ -92,6 +93,27 @@ fn invalid_alert_is_refused_with_the_line_and_the_cause() {
 }
 
 #[test]
+fn every_time_of_the_schema_is_accepted() {
+    for (time, expected) in [
+        ("2120-01-08T24:00:00+01:00", "2120-01-08T23:00:00Z".parse().unwrap()),
+        ("9999-12-31T23:59:59-00:00", jiff::Timestamp::MAX),
+        ("0001-01-01T00:00:00+14:00", jiff::Timestamp::UNIX_EPOCH),
+    ] {
+        assert_eq!(parse_edited(&[("2120-01-09T06:00:00+01:00", time)]).derive_attributes().expires, Some(expected));
+    }
+}
+
+#[test]
+fn empty_element_is_absent_or_unknown() {
+    let empty_elements = "<responseType/><onset> </onset><parameter/><resource></resource><category/></info><info/>";
+    assert_eq!(parse_edited(&[("</info>", empty_elements)]), parse_edited(&[]));
+    let expires = "2120-01-09T06:00:00+01:00";
+    let expected = parse_edited(&[("Immediate", "Unknown"), (&format!("<expires>{expires}</expires>"), "")]);
+    assert_eq!(parse_edited(&[("Immediate", ""), (expires, "")]), expected);
+    assert_refused(edit_alert(&[("Actual", "")]), CAP_MEDIA_TYPE, "<status>: \"\" is not one of");
+}
+
+#[test]
 fn hostile_alert_is_refused_or_bounded() {
     let attributes: String = (0..50_000).map(|index| format!(" a{index}=''")).collect();
     let namespaces: String = (0..50_000).map(|index| format!(" xmlns:a{index}='b'")).collect();
@@ -128,12 +150,12 @@ fn priority_follows_urgency_severity_certainty_and_status() {
 }
 
 #[test]
-fn subject_is_that_of_the_oldest_reference_of_a_revision() {
+fn subject_follows_from_the_status_and_the_own_identifier() {
     for (status, message_type, expected) in [
         ("Actual", "Alert", Some("cap/ema@example.org/flood-1")),
-        ("Actual", "Update", Some("cap/a/first")),
-        ("Actual", "Cancel", Some("cap/a/first")),
-        ("Test", "Cancel", Some("cap-test/a/first")),
+        ("Actual", "Update", Some("cap/ema@example.org/flood-1")),
+        ("Actual", "Cancel", Some("cap/ema@example.org/flood-1")),
+        ("Test", "Cancel", Some("cap-test/ema@example.org/flood-1")),
         ("Actual", "Ack", None),
     ] {
         let document = parse_edited(&[("</scope>", REFERENCES), ("Actual", status), ("Alert", message_type)]);
@@ -146,15 +168,28 @@ fn subject_is_that_of_the_oldest_reference_of_a_revision() {
 }
 
 #[test]
-fn cancellation_matches_the_filters_of_the_alerts_that_it_ends() {
-    let document = parse_edited(&[("</scope>", REFERENCES), ("Alert", "Cancel"), ("Immediate", "Past")]);
-    let Document::Alert(alert) = document else { panic!("{document:?}") };
-    let bbox = "9,46,10,47".parse().ok();
-    let replaced = AttributeValues { subject: Some("river/3"), priority: Priority::Urgent, bbox, ..Default::default() };
-    let attributes = alert.continue_thread(&[replaced]);
-    assert_eq!((attributes.subject.as_deref(), attributes.priority), (Some("river/3"), Priority::Urgent));
-    assert_eq!(attributes.bbox, "8.25,46,10,47.5".parse().ok());
-    assert_eq!(alert.continue_thread(&[replaced, AttributeValues::default()]).bbox, None);
+fn scan_equals_the_summary_of_the_parsed_alert() {
+    let update = edit_alert(&[("</scope>", REFERENCES), ("Alert", "Update")]);
+    let (before_info, info) =
+        (&update[update.find("<identifier>").unwrap()..update.find("<info>").unwrap()], get_info_block());
+    let edited = [
+        ALERT.to_owned(),
+        edit_alert(&[("</scope>", REFERENCES), ("Alert", "Ack")]),
+        edit_alert(&[("</scope>", "</scope><references/>"), ("Alert", "Cancel")]),
+        update.replace("flood-1", "\n f&#108;<!-- x --><![CDATA[<o>]]>&amp;&#xe9;-1 "),
+        update.replace('<', "<c:").replace("<c:/", "</c:").replace("<c:?", "<?").replace("xmlns", "xmlns:c"),
+        update.replace(
+            &format!("{before_info}{info}"),
+            &format!("{info}<x xmlns='x'><sender>x</sender></x>{before_info}"),
+        ),
+    ];
+    for content in list_saved_forms(&update).into_iter().chain(edited.map(String::into_bytes)) {
+        let Document::Alert(alert) = parse_document(&content, CAP_MEDIA_TYPE) else { panic!("{content:?}") };
+        assert_eq!(AlertSummary::scan(&content, CAP_MEDIA_TYPE), Some(alert.summarize()));
+    }
+    let prefix = &update.as_bytes()[..update.find("<category>").unwrap() + 3];
+    assert_eq!(AlertSummary::scan(prefix, CAP_MEDIA_TYPE).unwrap().revised_names.len(), 2);
+    assert_eq!(AlertSummary::scan(prefix, "text/xml"), None);
 }
 
 #[test]

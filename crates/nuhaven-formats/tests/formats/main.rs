@@ -1,7 +1,10 @@
 //! Documents as senders write them, and as attackers would.
 
 mod alerts;
+mod detection;
+mod feeds;
 mod maps;
+mod polygons;
 
 use nuhaven_formats::Document;
 

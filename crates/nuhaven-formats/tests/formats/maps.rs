@@ -43,6 +43,7 @@ fn bbox_is_the_smallest_that_is_certain() {
             Some([170.0, 1.0, -170.0, 3.0]),
         ),
         ("LineString", "[[179, 1], [-179, 2]]", Some([-180.0, 1.0, 180.0, 2.0])),
+        ("Polygon", "[[[0, 70], [120, 71], [-120, 70], [0, 70]]]", Some([-180.0, 70.0, 180.0, 90.0])),
         ("MultiPoint", "[]", None),
     ] {
         let document = parse_document(create_geometry(kind, coordinates), GEOJSON_MEDIA_TYPE);
@@ -50,6 +51,24 @@ fn bbox_is_the_smallest_that_is_certain() {
     }
     let unlocated = r#"{"type": "Feature", "geometry": null, "properties": null, "bbox": [1, 2, 3, 4]}"#;
     assert_eq!(derive_bbox(&parse_document(unlocated, GEOJSON_MEDIA_TYPE)), None);
+}
+
+#[test]
+fn crs_is_checked_in_every_form() {
+    for (crs, is_accepted) in [
+        (r#"{"type": "name", "properties": {"name": "urn:ogc:def:crs:OGC:1.3:CRS83"}}"#, true),
+        (r#"{"type": "name", "properties": {"name": "CRS:84"}}"#, true),
+        (r#"{"type": "EPSG", "properties": {"code": 4326}}"#, true),
+        (r#"{"type": "EPSG", "properties": {"code": 4807}}"#, false),
+        (r#"{"type": "OGC", "properties": {"urn": "urn:ogc:def:crs:OGC:1.3:CRS27"}}"#, false),
+        (r#"{"type": "link", "properties": {"href": "http://example.org/ref/epsg/4326/proj4/"}}"#, true),
+        (r#"{"type": "link", "properties": {"href": "data.crs"}}"#, false),
+        (r#""EPSG:4807""#, false),
+        ("null", true),
+    ] {
+        let text = MAP.replacen('{', &format!(r#"{{"crs": {crs},"#), 1);
+        assert_eq!(Document::parse(text.as_bytes(), GEOJSON_MEDIA_TYPE).is_ok(), is_accepted, "{crs}");
+    }
 }
 
 #[test]

@@ -80,6 +80,6 @@ testPage("derives the attributes of an attached alert, and reports what is wrong
   await publishAlert(update, '1 of 1 <references>, such as "flood-0", are not found');
   await localNode.publishMessage("Delivered after the earlier messages of this sender");
   const [record] = await localNode.findDeliveries(update);
-  const expected = ["cap/a/flood-0", "urgent", [8.25, 47.3, 8.6, 47.5]];
+  const expected = ["cap/ema@example.org/flood-1", "urgent", [8.25, 47.3, 8.6, 47.5]];
   assert.deepEqual([record?.subject, record?.priority, record?.bbox], expected);
 });

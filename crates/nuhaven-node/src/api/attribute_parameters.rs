@@ -1,16 +1,18 @@
 //! The query parameters that set the signed attributes of an update.
 
 use bytes::Bytes;
-use nuhaven_client::types::{BatchUpdate, BoundingBox, PayloadEncoding, Priority, UpdateAttributes};
+use nuhaven_client::types::{BatchUpdate, BoundingBox, PayloadEncoding, Priority};
 use nuhaven_client::{PayloadError, expand_payload};
 use nuhaven_formats::DerivedAttributes;
-use nuhaven_proto::message::Attributes;
+use nuhaven_proto::message::{AttributeValues, Attributes};
+use nuhaven_proto::types::MessageId;
 
 use super::request::{Query, create_parameter_error};
-use super::stream_parameters::restore_plus_signs;
+use super::stream_parameters::parse_time;
 use super::{ApiError, ApiResult, run_blocking};
+use crate::alerts::StatedFields;
 
-#[derive(utoipa::IntoParams)]
+#[derive(Clone, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct AttributeParameters {
     /// What the update is about, such as `road/9`: 1 to 200 bytes without control characters
@@ -51,8 +53,19 @@ impl AttributeParameters {
         Self { subject, cancel, expires, priority, bbox, file_name, payload_encoding }
     }
 
-    pub fn subject(&self) -> Option<&str> {
-        self.subject.as_deref()
+    pub fn get_stated_fields(&self) -> StatedFields {
+        StatedFields { subject: self.subject.is_some(), priority: self.priority.is_some(), bbox: self.bbox.is_some() }
+    }
+
+    /// Hashes the stated values and `link_ids`. Stored keys depend on the result, so it must not change.
+    pub fn compute_stated_hash(&self, link_ids: &[MessageId]) -> ApiResult<[u8; 32]> {
+        // Only a cancellation with a subject has an encoding, and none has the defaults.
+        let attributes = Self { cancel: None, ..self.clone() }.encode()?;
+        let flags = [self.cancel.is_some(), self.cancel == Some(true), self.priority.is_some()].map(u8::from);
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&flags).update(&(link_ids.len() as u64).to_le_bytes());
+        link_ids.iter().for_each(|id| _ = hasher.update(&id.0));
+        Ok(hasher.update(attributes.as_bytes()).finalize().into())
     }
 
     pub fn payload_encoding(&self) -> Option<PayloadEncoding> {
@@ -70,10 +83,16 @@ impl AttributeParameters {
 
     pub fn encode(self) -> ApiResult<Attributes> {
         let Self { subject, cancel, expires, priority, bbox, file_name, payload_encoding } = self;
-        let (cancel, priority) = (cancel.unwrap_or_default(), priority.unwrap_or_default());
-        let expires = expires.as_deref().map(restore_plus_signs);
-        let attributes = UpdateAttributes { subject, cancel, expires, priority, bbox, file_name, payload_encoding };
-        attributes.encode().map_err(create_parameter_error)
+        let values = AttributeValues {
+            subject: subject.as_deref(),
+            cancel: cancel.unwrap_or_default(),
+            expires_micros: expires.map(|text| parse_time("expires", &text)).transpose()?,
+            priority: priority.unwrap_or_default(),
+            bbox,
+            file_name: file_name.as_deref(),
+            payload_encoding,
+        };
+        values.encode().map_err(create_parameter_error)
     }
 }
 

@@ -11,16 +11,14 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use nuhaven_client::types::{BatchAnswer, BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE, Receipt};
-use nuhaven_proto::engine::PublishRequest;
 use tokio::sync::oneshot;
 
 use super::attribute_parameters::AttributeParameters;
 use super::body::BodyLimit;
-use super::outbox::create_receipt;
-use super::publish::{PAYLOAD_LIMIT, UpdateInput, WaitParameters, check_key_size, convert_outcome, create_stop_error};
+use super::publish::{PAYLOAD_LIMIT, ReceiptBuilder, UpdateInput, WaitParameters, check_key_size, create_stop_error};
 use super::request::{Query, create_parameter_error};
 use super::{Api, ApiError, ApiResult, Caller, LeasedBytes};
-use crate::publishing::PublishOutcome;
+use crate::publishing::{PublishOutcome, Submission};
 
 const BATCH_LIMIT: BodyLimit = BodyLimit { name: "batch", max_size: MAX_BATCH_SIZE };
 /// Exceeds a receipt with the longest name.
@@ -67,12 +65,11 @@ pub async fn publish_batch(
     let answer_lease = api.memory.reserve_bytes(&caller, lines.len() * ANSWER_SIZE)?;
     let _protection = caller.connection.protect();
 
-    let mut batch = Batch::new(&api, Instant::now() + timeout);
+    let start = Instant::now();
+    let mut batch = Batch::new(&api, start + timeout);
     for line in &lines {
         let request = match parse_update(line, may_queue) {
-            // A document may refer to an earlier line.
-            Ok(input) if input.should_derive && !batch.submit_group().await? => break,
-            Ok(input) => input.into_request(&api, &caller).await,
+            Ok(input) => input.into_submission(&api, &caller, start).await,
             Err(error) => Err(error),
         };
         if !batch.add_request(request).await? {
@@ -122,16 +119,16 @@ fn parse_update(line: &[u8], may_queue: bool) -> ApiResult<UpdateInput> {
 
 enum Answer {
     Known(Box<ApiResult<Receipt>>),
-    /// The engine has accepted the update. The text is its warnings.
-    Awaited(oneshot::Receiver<PublishOutcome>, Vec<String>),
+    /// The engine has accepted the update.
+    Awaited(oneshot::Receiver<PublishOutcome>, ReceiptBuilder),
 }
 
 /// Gives the engine a request only after it has accepted the one before.
 struct Batch<'a> {
     api: &'a Api,
     deadline: Instant,
-    /// The requests that follow `answers`, with their warnings.
-    group: VecDeque<(PublishRequest, Vec<String>)>,
+    /// The requests that follow `answers`.
+    group: VecDeque<(Submission, ReceiptBuilder)>,
     group_size: usize,
     answers: Vec<Answer>,
 }
@@ -142,10 +139,10 @@ impl<'a> Batch<'a> {
     }
 
     /// Returns false after a refusal.
-    async fn add_request(&mut self, request: ApiResult<(PublishRequest, Vec<String>)>) -> ApiResult<bool> {
+    async fn add_request(&mut self, request: ApiResult<(Submission, ReceiptBuilder)>) -> ApiResult<bool> {
         match request {
             Ok(request) => {
-                self.group_size += request.0.payload.len();
+                self.group_size += request.0.request.payload.len();
                 self.group.push_back(request);
                 let has_capacity = self.group.len() < MAX_GROUP_LINE_COUNT && self.group_size < MAX_GROUP_SIZE;
                 Ok(has_capacity || self.submit_group().await?)
@@ -167,12 +164,12 @@ impl<'a> Batch<'a> {
             let timeout = self.deadline.saturating_duration_since(Instant::now());
             let call = self.api.handle.call(move |event_loop| {
                 let mut accepted = Vec::new();
-                while let Some((request, warnings)) = group.pop_front() {
+                while let Some((submission, builder)) = group.pop_front() {
                     let (reply, receiver) = oneshot::channel();
-                    if !event_loop.publish(request, timeout, reply) {
-                        return (accepted, Some(Answer::Awaited(receiver, warnings)), group);
+                    if !event_loop.publish(submission, timeout, reply) {
+                        return (accepted, Some(Answer::Awaited(receiver, builder)), group);
                     }
-                    accepted.push(Answer::Awaited(receiver, warnings));
+                    accepted.push(Answer::Awaited(receiver, builder));
                 }
                 (accepted, None, group)
             });
@@ -181,7 +178,7 @@ impl<'a> Batch<'a> {
             group = rest;
             // It is refused, or held for a link, the fence or an overload.
             if let Some(answer) = unaccepted {
-                let result = wait_for_answer(self.api, answer).await;
+                let result = wait_for_answer(self.api, answer, self.deadline).await;
                 let is_refused = result.is_err();
                 self.answers.push(Answer::Known(Box::new(result)));
                 if is_refused {
@@ -197,7 +194,7 @@ impl<'a> Batch<'a> {
         let (mut answers, mut body) = (self.answers.into_iter(), Vec::new());
         for _ in 0..line_count {
             let result = match answers.next() {
-                Some(answer) => wait_for_answer(self.api, answer).await,
+                Some(answer) => wait_for_answer(self.api, answer, self.deadline).await,
                 None => Err(ApiError::new(424, "not_attempted", &detail)),
             };
             let answer = result.map_or_else(|error| BatchAnswer::Refused { error: *error.0 }, BatchAnswer::Accepted);
@@ -208,12 +205,11 @@ impl<'a> Batch<'a> {
     }
 }
 
-async fn wait_for_answer(api: &Api, answer: Answer) -> ApiResult<Receipt> {
+async fn wait_for_answer(api: &Api, answer: Answer, deadline: Instant) -> ApiResult<Receipt> {
     match answer {
         Answer::Known(result) => *result,
-        Answer::Awaited(receiver, warnings) => {
-            let status = convert_outcome(api, receiver.await.map_err(|_| create_stop_error())?)?;
-            Ok(Receipt { warnings, ..create_receipt(api, status) })
+        Answer::Awaited(receiver, builder) => {
+            builder.convert_outcome(api, receiver.await.map_err(|_| create_stop_error())?, deadline).await
         }
     }
 }

@@ -1,231 +1,183 @@
-//! The attributes and links that a publish request with `derive=true` takes from its payload.
+//! Prepares what a publish request takes from its payload. The engine thread completes an alert; see [`crate::alerts`].
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::{Duration, Instant};
 
-use jiff::{SignedDuration, Timestamp};
-use nuhaven_formats::{CAP_MEDIA_TYPE, DerivedAttributes, Document, cap::Alert};
-use nuhaven_proto::engine::{UpdateState, UpdateStatus};
-use nuhaven_proto::message::{Attributes, MAX_LINK_COUNT, OutboxId};
-use nuhaven_proto::types::{KeyHash, MemberId, MessageId};
-use nuhaven_store::{Delivery, Direction, EntryBody, Filter, ReadOptions};
+use nuhaven_client::expand_payload;
+use nuhaven_formats::feed::MAX_EXPANSION_FACTOR;
+use nuhaven_formats::{CAP_MEDIA_TYPE, DerivedAttributes, Document, cap::Alert, detect, has_media_type};
+use nuhaven_proto::engine::{Link, PublishRequest, UpdateState, UpdateStatus};
+use nuhaven_proto::message::{AttributeValues, MAX_LINK_COUNT, OutboxId};
+use tokio::time::{sleep, timeout, timeout_at};
 
-use super::attribute_parameters::AttributeParameters;
 use super::documents::Source;
-use super::lookup::{Found, find_message};
-use super::{Api, ApiError, ApiResult, wait_until_durable};
+use super::lookup::{Found, find_message, wait_for_fence};
+use super::publish::{convert_outcome, create_stop_error, resolve_links};
+use super::{Api, ApiError, ApiResult, DURABILITY_POLL_INTERVAL, run_blocking};
+use crate::alerts::{Derivation, DerivationResult, StatedFields, TrackedUpdate, scan_payload};
+use crate::publishing::PublishOutcome;
+use crate::stream::encode::to_timestamp;
 
-/// The time for which one search parses. Other members can publish any number of alerts, which must not delay this one.
-const MAX_SEARCH_TIME: Duration = Duration::from_secs(1);
-/// Reading a record counts as this much.
-const CANDIDATE_READ_TIME: Duration = Duration::from_micros(50);
-/// An alert is published after its `<sent>`, by clocks that may be in the wrong time zone.
-const MAX_CLOCK_ERROR: SignedDuration = SignedDuration::from_hours(24);
+/// For the own index after a start. With the fence's timeout, it is below the clients' response timeout.
+const OWN_INDEX_TIMEOUT: Duration = Duration::from_secs(2);
+/// From the start of a request. Other members can publish any number of alerts, which must not delay this one.
+const OTHER_INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// An update that may be a referenced alert.
-struct Candidate {
-    id: MessageId,
-    outbox_id: OutboxId,
-    is_own: bool,
-    attributes: Attributes,
+#[derive(Default)]
+pub struct ParsedPayload {
+    /// It replaces a generic one.
+    pub content_type: Option<String>,
+    pub attributes: DerivedAttributes,
+    /// Without its `<info>` elements.
+    pub alert: Option<Alert>,
+    pub warnings: Vec<String>,
 }
 
-/// Finds the newest copy of each referenced alert, and prefers the member's own.
-struct Search<'a> {
-    api: &'a Api,
-    alert: &'a Alert,
-    /// The links of an earlier request with this key. A retry must not cite an alert that has arrived since.
-    earlier_link_ids: Option<Vec<MessageId>>,
-    /// By the index of the reference, with whether the status is that of `alert`.
-    found: Vec<Option<(Candidate, bool)>>,
-    remaining_time: Duration,
-}
-
-/// Validates `source`, and adds to `parameters` and `link_ids` what it implies. Returns warnings for the publisher.
-pub async fn derive_from_payload(
-    api: &Api,
-    source: Source,
-    key_hash: KeyHash,
-    parameters: &mut AttributeParameters,
-    link_ids: &mut Vec<MessageId>,
-) -> ApiResult<Vec<String>> {
-    let parsed = api.publisher_parser.parse_source(source, |_, document| {
-        Ok::<_, String>(match document? {
-            Some(Document::Alert(alert)) if !alert.references.is_empty() => (DerivedAttributes::default(), Some(alert)),
-            document => (document.map(|document| document.derive_attributes()).unwrap_or_default(), None),
-        })
+/// Validates `source`.
+pub async fn parse_payload(api: &Api, source: Source) -> ApiResult<ParsedPayload> {
+    let parsed = api.publisher_parser.run_exclusively(move || {
+        let content = expand_payload(&source.payload, source.encoding).map_err(|error| error.to_string())?;
+        detect::check_empty_xml(&content, &source.content_type)?;
+        let specific_type = detect::find_specific_type(&content, &source.content_type);
+        let content_type = specific_type.as_ref().unwrap_or(&source.content_type);
+        let Some(document) = Document::parse(&content, content_type).map_err(|error| error.to_string())? else {
+            let warnings = Vec::from_iter(detect::describe_uninterpreted(&content, content_type));
+            return Ok(ParsedPayload { content_type: specific_type, warnings, ..ParsedPayload::default() });
+        };
+        let (attributes, mut warnings) = (document.derive_attributes(), Vec::new());
+        if content.len() > source.payload.len() * MAX_EXPANSION_FACTOR {
+            warnings.push(format!(
+                "the payload expands by more than max_expansion_factor {MAX_EXPANSION_FACTOR}, so the feeds may show \
+                 only its subject and its bbox"
+            ));
+        }
+        let alert =
+            if let Document::Alert(alert) = document { Some(Alert { infos: Vec::new(), ..alert }) } else { None };
+        if let Some(Alert { scope, .. }) = alert.as_ref().filter(|alert| alert.scope != "Public") {
+            warnings.push(format!("the alert's <scope> is {scope}, but every member receives it"));
+        }
+        Ok::<_, String>(ParsedPayload { content_type: specific_type, attributes, alert, warnings })
     });
-    let (attributes, alert) = parsed.await.map_err(|cause| ApiError::new(422, "invalid_payload", cause))?;
-    let Some(alert) = alert else {
-        parameters.add_defaults(attributes);
-        return Ok(Vec::new());
+    parsed.await.map_err(|cause| ApiError::new(422, "invalid_payload", cause))
+}
+
+/// Returns `None` if no later derivation depends on `request`.
+pub async fn track_request(api: &Api, request: &PublishRequest) -> Option<TrackedUpdate> {
+    let AttributeValues { subject, payload_encoding, .. } = request.attributes.decode();
+    let mut alert = None;
+    if has_media_type(&request.content_type, CAP_MEDIA_TYPE) {
+        let (payload, content_type) = (request.payload.clone(), request.content_type.clone());
+        let scan = move || scan_payload(&payload, &content_type, payload_encoding);
+        alert = if payload_encoding.is_some() { run_blocking(scan).await } else { scan() };
+    }
+    (alert.is_some() || subject.is_some()).then(|| TrackedUpdate::new(api.alerts.clone(), alert))
+}
+
+/// Waits briefly for the indexes, and does the reads that the engine thread must not do.
+pub async fn prepare_alert(
+    api: &Api,
+    alert: &Alert,
+    stated: StatedFields,
+    request: &PublishRequest,
+    start: Instant,
+) -> ApiResult<TrackedUpdate> {
+    let process_lifetime = to_timestamp(api.handle.get_start_micros())..=to_timestamp(api.clock.now().unix_micros);
+    let mut derivation = Derivation::new(alert, stated, process_lifetime.contains(&alert.id.sent));
+    let can_complete = || !api.is_recovering() && api.handle.get_send_error().is_none();
+    if derivation.needs_history() && !api.alerts.is_own_complete() && can_complete() {
+        wait_for_fence(api).await?;
+        _ = timeout(OWN_INDEX_TIMEOUT, api.alerts.wait_until_own_complete()).await;
+    }
+    if let Some(outbox_id) = api.alerts.find_first_attempt(derivation.alert.name, request) {
+        derivation.first_attempt = read_first_attempt(api, outbox_id, stated, request).await?;
+    }
+    let references = derivation.references.iter_mut().rev();
+    let unknown = Vec::from_iter(references.filter(|reference| !api.alerts.has_own_alert(reference.name)));
+    if !unknown.is_empty() {
+        _ = timeout_at((start + OTHER_INDEX_TIMEOUT).into(), api.alerts.update_others()).await;
+    }
+    let found =
+        unknown.into_iter().filter_map(|reference| Some((api.alerts.find_other_alert(reference.name)?, reference)));
+    let (ids, references): (Vec<_>, Vec<_>) = found.take(MAX_LINK_COUNT).unzip();
+    for (reference, link) in references.into_iter().zip(resolve_links(api, ids).await?) {
+        reference.other_link = link.update.and(Some(link));
+    }
+    Ok(TrackedUpdate::from_derivation(api.alerts.clone(), derivation))
+}
+
+/// Returns `request` with the derived attributes and links of the update `outbox_id`, if this node still has that.
+async fn read_first_attempt(
+    api: &Api,
+    outbox_id: OutboxId,
+    stated: StatedFields,
+    request: &PublishRequest,
+) -> ApiResult<Option<PublishRequest>> {
+    let (attributes, link_ids) = match find_message(api, outbox_id.to_id(), false).await {
+        Ok(Found::Delivered(_, delivery)) => {
+            (delivery.header.attributes(), delivery.header.links().map(|link| link.id).collect())
+        }
+        Ok(Found::Unsaved(entry, _)) => (entry.attributes, entry.link_ids),
+        Ok(Found::Pruned(_)) => return Ok(None),
+        Err(error) if ["unknown_message", "recovering"].contains(&error.0.code.as_str()) => return Ok(None),
+        Err(error) => return Err(error),
     };
-    let found = find_references(api, &alert, key_hash).await?;
-    // Another member can sign any subject, which must not select the entry that this update replaces.
-    let is_replaced =
-        |(candidate, has_status): &&(Candidate, bool)| candidate.is_own && *has_status && alert.is_revision();
-    let replaced: Vec<_> = found.iter().flatten().filter(is_replaced).map(|(own, _)| own.attributes.decode()).collect();
-    parameters.add_defaults(alert.continue_thread(&replaced));
+    let (first, values) = (attributes.decode(), request.attributes.decode());
+    let values = AttributeValues {
+        subject: if stated.subject { values.subject } else { first.subject },
+        priority: if stated.priority { values.priority } else { first.priority },
+        bbox: if stated.bbox { values.bbox } else { first.bbox },
+        ..values
+    };
+    let derived_links = link_ids.into_iter().skip(request.links.len()).map(|id| Link { id, update: None });
+    let links = request.links.iter().copied().chain(derived_links).collect();
+    Ok(values.encode().ok().map(|attributes| PublishRequest {
+        attributes,
+        links,
+        stated_hash: None,
+        ..request.clone()
+    }))
+}
 
-    let mut warnings = Vec::new();
-    let missing: Vec<_> = alert.references.iter().zip(&found).filter(|(_, found)| found.is_none()).collect();
-    if let Some((newest, _)) = missing.last() {
-        warnings.push(format!(
-            "{} of {} <references>, such as {:?}, are not found at this node, and have no link",
-            missing.len(),
-            found.len(),
-            newest.identifier
-        ));
-    }
-    let subjects: BTreeSet<_> = replaced.iter().filter_map(|values| values.subject).collect();
-    for subject in subjects.into_iter().filter(|subject| Some(*subject) != parameters.subject()) {
-        warnings.push(format!("a referenced alert has the subject {subject:?}, which this update does not replace"));
-    }
-    for (Candidate { id, outbox_id, .. }, _) in found.iter().rev().flatten() {
-        if link_ids.len() < MAX_LINK_COUNT && !link_ids.contains(id) && !link_ids.contains(&outbox_id.to_id()) {
-            link_ids.push(*id);
+/// Adds the outcome of a revision's cancellations to its own, and returns the warnings.
+///
+/// If the revision is saved, this waits until `deadline` for them, so that the client reads a state without their entries.
+pub async fn finish_derivation(
+    api: &Api,
+    tracked: &TrackedUpdate,
+    outcome: PublishOutcome,
+    deadline: Instant,
+) -> ApiResult<(UpdateStatus, Vec<String>)> {
+    let DerivationResult { warnings, is_accepted, cancellation_ids } = tracked.take_result();
+    let status = match outcome {
+        PublishOutcome::Refused(_) | PublishOutcome::StorageFailed if is_accepted => {
+            convert_outcome(api, outcome).map_err(create_cancellation_error)
         }
-    }
-    Ok(warnings)
-}
-
-/// An update moves from the outbox to the log, so a search in that order cannot miss it.
-async fn find_references(api: &Api, alert: &Alert, key_hash: KeyHash) -> ApiResult<Vec<Option<(Candidate, bool)>>> {
-    let found = alert.references.iter().map(|_| None).collect();
-    let earlier_link_ids = read_earlier_link_ids(api, key_hash).await?;
-    let mut search = Search { api, alert, earlier_link_ids, found, remaining_time: MAX_SEARCH_TIME };
-    search.search_outbox().await?;
-    let batch = api.handle.call(|event_loop| event_loop.engine().request_sync()).await?;
-    wait_until_durable(&api.handle, batch).await?;
-    search.search_log(Some(api.member_id)).await?;
-    search.search_state(Some(api.member_id)).await?;
-    search.remaining_time = MAX_SEARCH_TIME;
-    search.search_log(None).await?;
-    search.search_state(None).await?;
-    Ok(search.found)
-}
-
-async fn read_earlier_link_ids(api: &Api, key_hash: KeyHash) -> ApiResult<Option<Vec<MessageId>>> {
-    let id = OutboxId::from_key(key_hash).to_id();
-    let status = api.handle.call(move |event_loop| event_loop.engine().find_own_update(id)).await?;
-    if !status.is_ok_and(|status| status.is_some_and(|status| !has_failed(&status))) {
-        return Ok(None);
-    }
-    Ok(match find_message(api, id, false).await? {
-        Found::Delivered(_, delivery) => Some(delivery.header.links().map(|link| link.id).collect()),
-        Found::Unsaved(entry, _) => Some(entry.link_ids),
-        Found::Pruned(_) => None,
-    })
-}
-
-fn has_failed(status: &UpdateStatus) -> bool {
-    matches!(status.state, UpdateState::Failed(_))
-}
-
-impl Search<'_> {
-    fn is_finished(&self) -> bool {
-        self.remaining_time.is_zero() || self.found.iter().all(Option::is_some)
-    }
-
-    async fn search_outbox(&mut self) -> ApiResult<()> {
-        let entries = self.api.handle.call(|event_loop| event_loop.engine().list_outbox()).await?;
-        for entry in entries.into_iter().rev().filter(|entry| !has_failed(&entry.status)) {
-            if self.is_finished() {
-                break;
-            }
-            if !entry.content_type.to_ascii_lowercase().starts_with(CAP_MEDIA_TYPE) {
-                continue;
-            }
-            let outbox_id = entry.status.outbox_id;
-            let read = self.api.handle.call(move |event_loop| event_loop.engine().read_outbox_entry(outbox_id));
-            let Some((entry, Some(payload))) = read.await?? else { continue };
-            let id = entry.status.reference.map_or(outbox_id.to_id(), |reference| reference.id);
-            let encoding = entry.attributes.decode().payload_encoding;
-            let candidate = Candidate { id, outbox_id, is_own: true, attributes: entry.attributes };
-            self.examine_candidate(candidate, Source { payload, content_type: entry.content_type, encoding }).await;
-        }
-        Ok(())
-    }
-
-    fn create_filter(&self, sender: Option<MemberId>) -> Filter {
-        let oldest_sent = self.alert.references[0].sent.min(Timestamp::now());
-        Filter {
-            senders: sender.into_iter().collect(),
-            content_types: vec![CAP_MEDIA_TYPE.to_owned()],
-            since_micros: oldest_sent
-                .checked_sub(MAX_CLOCK_ERROR)
-                .ok()
-                .and_then(|time| time.as_microsecond().try_into().ok()),
-            ..Filter::default()
-        }
-    }
-
-    /// Searches the alerts of `sender`, or else those of all other members, newest first.
-    async fn search_log(&mut self, sender: Option<MemberId>) -> ApiResult<()> {
-        let filter = self.create_filter(sender);
-        let mut range = self.api.reader.get_oldest_cursor()..self.api.reader.get_end_cursor();
-        while !self.is_finished() {
-            let (reader, unread, filter) = (self.api.reader.clone(), range.clone(), filter.clone());
-            let read_page = move || reader.search_entries(unread, &filter, Direction::Backward, ReadOptions::default());
-            let page = self.api.handle.read_log(read_page).await?;
-            for entry in page.entries {
-                if let EntryBody::Delivery(delivery) = entry.body {
-                    self.examine_delivery(&delivery, sender).await;
+        outcome => convert_outcome(api, outcome),
+    }?;
+    for id in cancellation_ids.into_iter().filter(|_| status.state == UpdateState::Saved) {
+        while Instant::now() < deadline {
+            let read = api.handle.call(move |event_loop| {
+                (event_loop.engine().find_own_update(id.to_id()).ok().flatten(), event_loop.engine().durable_batch())
+            });
+            match read.await.map_err(|_| create_stop_error())? {
+                (Some(UpdateStatus { state: UpdateState::Failed(cause), .. }), _) => {
+                    return Err(create_cancellation_error(cause.into()));
                 }
-            }
-            if page.is_complete {
-                break;
-            }
-            range.end = page.next;
-        }
-        Ok(())
-    }
-
-    /// Like [`Self::search_log`] for the alerts that the current state has kept beyond their pruning.
-    async fn search_state(&mut self, sender: Option<MemberId>) -> ApiResult<()> {
-        if self.is_finished() || !self.api.reader.lacks_history() {
-            return Ok(());
-        }
-        let (state, filter) = (self.api.state.clone(), self.create_filter(sender));
-        let mut entries = self.api.handle.read_log(move || state.select_entries(&filter, 0, false)).await?.entries;
-        while !self.is_finished()
-            && let Some(entry) = entries.pop()
-        {
-            let state = self.api.state.clone();
-            for (_, delivery) in
-                self.api.handle.read_log(move || state.read_entries(&[entry], &Filter::default())).await?
-            {
-                self.examine_delivery(&delivery, sender).await;
+                (Some(other), durable_batch) if other.state != UpdateState::Saved || other.batch > durable_batch => {
+                    sleep(DURABILITY_POLL_INTERVAL).await;
+                }
+                _ => break,
             }
         }
-        Ok(())
     }
+    Ok((status, warnings))
+}
 
-    async fn examine_delivery(&mut self, delivery: &Delivery, sender: Option<MemberId>) {
-        let header = &delivery.header;
-        let is_own = header.slot().sender == self.api.member_id;
-        if is_own == sender.is_some() && !self.is_finished() {
-            let (id, outbox_id) = (header.origin().id, OutboxId::from_header(header));
-            let candidate = Candidate { id, outbox_id, is_own, attributes: header.attributes() };
-            self.examine_candidate(candidate, Source::from(delivery)).await;
-        }
-    }
-
-    async fn examine_candidate(&mut self, candidate: Candidate, source: Source) {
-        self.remaining_time = self.remaining_time.saturating_sub(CANDIDATE_READ_TIME);
-        let is_cited = |ids: &Vec<MessageId>| ids.contains(&candidate.id) || ids.contains(&candidate.outbox_id.to_id());
-        if !self.earlier_link_ids.as_ref().is_none_or(is_cited) {
-            return;
-        }
-        let parsed = self.api.publisher_parser.parse_source(source, |parse_time, document| {
-            let alert =
-                if let Ok(Some(Document::Alert(alert))) = document { Some((alert.id, alert.status)) } else { None };
-            (parse_time, alert)
-        });
-        let (parse_time, alert) = parsed.await;
-        self.remaining_time = self.remaining_time.saturating_sub(parse_time);
-        let Some((id, status)) = alert else { return };
-        if let Some(index) = self.alert.references.iter().position(|reference| reference.names_same_alert(&id)) {
-            self.found[index].get_or_insert((candidate, status == self.alert.status));
-        }
-    }
+/// Every status but 500 would tell the client that nothing is published.
+fn create_cancellation_error(cause: ApiError) -> ApiError {
+    let detail = format!(
+        "the revision is accepted, but the cancellation of a further alert that it references is not: {}; retry with \
+         the same Idempotency-Key to add it",
+        cause.0.detail
+    );
+    ApiError::new(500, "outcome_unknown", detail)
 }

@@ -1,12 +1,12 @@
 //! Parses CAP alerts and GeoJSON for publishers and readers, with bounded memory.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::{borrow::Cow, io::Read, sync::Arc};
 
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use flate2::bufread::MultiGzDecoder;
 use nuhaven_client::expand_payload;
 use nuhaven_client::types::Receipt;
 use nuhaven_formats::{Document, GEOJSON_MEDIA_TYPE};
@@ -34,28 +34,20 @@ impl From<&Delivery> for Source {
     }
 }
 
+/// Returns up to `max_size` bytes of a payload's content, or `None` if they are malformed.
+pub fn expand_prefix(payload: &[u8], encoding: Option<PayloadEncoding>, max_size: usize) -> Option<Cow<'_, [u8]>> {
+    let Some(PayloadEncoding::Gzip) = encoding else { return Some(payload[..payload.len().min(max_size)].into()) };
+    let mut content = Vec::new();
+    MultiGzDecoder::new(payload).take(max_size as u64).read_to_end(&mut content).ok()?;
+    Some(content.into())
+}
+
 /// Parses one document at a time, in the order of the requests. 1 MiB of hostile JSON takes about 50 MB while it lasts.
 pub struct Parser(Arc<Semaphore>);
 
 impl Parser {
     pub fn new() -> Self {
         Self(Arc::new(Semaphore::new(1)))
-    }
-
-    /// `convert` gets the time that the parse took, and the document or the error. It should return something smaller.
-    pub async fn parse_source<T: Send + 'static>(
-        &self,
-        source: Source,
-        convert: impl FnOnce(Duration, Result<Option<Document>, String>) -> T + Send + 'static,
-    ) -> T {
-        self.run_exclusively(move || {
-            let start = Instant::now();
-            let content = expand_payload(&source.payload, source.encoding).map_err(|error| error.to_string());
-            let document = content
-                .and_then(|content| Document::parse(&content, &source.content_type).map_err(|error| error.to_string()));
-            convert(start.elapsed(), document)
-        })
-        .await
     }
 
     pub async fn run_exclusively<T: Send + 'static>(&self, function: impl FnOnce() -> T + Send + 'static) -> T {
@@ -82,9 +74,13 @@ impl Parser {
 )]
 pub async fn get_features(State(api): State<Arc<Api>>, PathId(id): PathId, _: NoQuery) -> ApiResult<Response> {
     respond_with_delivery(&api, id, find_content(&api, id).await?, async |_, delivery| {
-        let json = api.reader_parser.parse_source(Source::from(&delivery), |_, document| {
-            let document = document?.ok_or("the payload is not CAP 1.2, CAP 1.1 or GeoJSON")?;
-            Ok::<_, String>(document.into_features().to_string())
+        let Source { payload, content_type, encoding } = Source::from(&delivery);
+        let json = api.reader_parser.run_exclusively(move || {
+            let content = expand_payload(&payload, encoding).map_err(|error| error.to_string())?;
+            let document = Document::parse(&content, &content_type).map_err(|error| error.to_string())?;
+            Ok::<_, String>(
+                document.ok_or("the payload is not CAP 1.2, CAP 1.1 or GeoJSON")?.into_features().to_string(),
+            )
         });
         let json = json.await.map_err(|cause| ApiError::new(422, "invalid_payload", cause))?;
         Ok(([(header::CONTENT_TYPE, GEOJSON_MEDIA_TYPE)], json).into_response())

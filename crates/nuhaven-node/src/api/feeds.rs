@@ -11,14 +11,15 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::LengthLimitError;
 use http_range_header::parse_range_header;
-use nuhaven_client::expand_payload;
+use jiff::Timestamp;
+use nuhaven_client::MAX_EXPANDED_SIZE;
 use nuhaven_formats::feed::{self, ATOM_MEDIA_TYPE, FeedEntry};
-use nuhaven_formats::{CAP_MEDIA_TYPE, Document, GEOJSON_MEDIA_TYPE, decode_text};
+use nuhaven_formats::{CAP_MEDIA_TYPE, GEOJSON_MEDIA_TYPE};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
 use nuhaven_store::{Delivery, ReadError};
 
-use super::documents::Source;
+use super::documents::{Source, expand_prefix};
 use super::request::Query;
 use super::state::EntryReader;
 use super::stream_parameters::FilterParameters;
@@ -30,8 +31,8 @@ const TURN_SIZE: usize = 64 << 10;
 /// Of a feed whose size or ranges a client requests.
 const MAX_FILE_SIZE: usize = 16 << 20;
 
-/// Appends the text of one entry, whose payload is `content` and parses as the document.
-type WriteEntry = fn(&mut Vec<u8>, &FeedEntry, &[u8], Option<Document>);
+/// Appends the text of one entry at a time, given its expanded payload if that is within the entry's budget.
+type WriteEntry = fn(&FeedEntry, &mut Vec<u8>, Option<&[u8]>, Timestamp);
 
 /// Get the current CAP alerts as an Atom feed
 #[utoipa::path(get, path = "/v1/feeds/cap.atom",
@@ -54,11 +55,7 @@ pub async fn get_alert_feed(
     let federation = const_hex::encode(api.handle.get_roster().federation.0);
     let prefix = feed::format_atom_prefix(&federation, to_timestamp(api.clock.now().unix_micros));
     let reader = EntryReader::open(api, caller, query, Some(CAP_MEDIA_TYPE)).await?;
-    let write_entry: WriteEntry = |output, entry, _, document| {
-        if let Some(Document::Alert(alert)) = document {
-            output.extend(entry.format_atom_entry(&alert));
-        }
-    };
+    let write_entry = FeedEntry::write_atom_entry;
     let headers = reader.create_headers(ATOM_MEDIA_TYPE);
     Ok((headers, create_body(prefix, stream_entries(reader, write_entry), feed::ATOM_SUFFIX)).into_response())
 }
@@ -86,17 +83,9 @@ pub async fn get_map_feed(
     let is_file_request = method == Method::HEAD || request_headers.contains_key(header::RANGE);
     let _lease = api.memory.reserve_bytes(&caller, if is_file_request { MAX_FILE_SIZE } else { 0 })?;
     let reader = EntryReader::open(api, caller, query, None).await?;
-    let write_entry: WriteEntry = |output, entry, content, document| {
-        let is_text = entry.content_type.get(..5).is_some_and(|prefix| prefix.eq_ignore_ascii_case("text/"));
-        let text = is_text.then(|| decode_text(content, &entry.content_type)).flatten();
-        for feature in entry.create_features(document, text.as_deref()) {
-            output.extend_from_slice(b",\n");
-            serde_json::to_writer(&mut *output, &feature).expect("writing to a Vec cannot fail");
-        }
-    };
     let (headers, mut is_first) = (reader.create_headers(GEOJSON_MEDIA_TYPE), true);
     // No comma precedes the first feature.
-    let features = stream_entries(reader, write_entry)
+    let features = stream_entries(reader, FeedEntry::write_features)
         .map_ok(move |text| text.slice(usize::from(std::mem::take(&mut is_first))..));
     let body = create_body(feed::GEOJSON_PREFIX.to_owned(), features, feed::GEOJSON_SUFFIX);
     if is_file_request {
@@ -150,26 +139,32 @@ fn stream_entries(
             let Some(records) = reader.read_batch(Ok).await else { return Ok(None) };
             deliveries.extend(records?.into_iter().map(|(_, delivery)| delivery));
         }
-        let roster = reader.api.handle.get_roster();
+        let (roster, now) = (reader.api.handle.get_roster(), to_timestamp(reader.api.clock.now().unix_micros));
         let (text, deliveries) = (reader.api.reader_parser)
-            .run_exclusively(move || (convert_entries(&mut deliveries, &roster, write_entry), deliveries))
+            .run_exclusively(move || (convert_entries(&mut deliveries, &roster, write_entry, now), deliveries))
             .await;
         Ok(Some((text, (reader, deliveries))))
     });
     parts.try_filter(|text| std::future::ready(!text.is_empty()))
 }
 
-fn convert_entries(deliveries: &mut VecDeque<Delivery>, roster: &Roster, write_entry: WriteEntry) -> Bytes {
+fn convert_entries(
+    deliveries: &mut VecDeque<Delivery>,
+    roster: &Roster,
+    write_entry: WriteEntry,
+    now: Timestamp,
+) -> Bytes {
     let (mut output, mut input_size) = (Vec::new(), 0);
     while output.len().max(input_size) < TURN_SIZE
         && let Some(delivery) = deliveries.pop_front()
     {
-        let Source { payload, content_type, encoding } = Source::from(&delivery);
-        let content = expand_payload(&payload, encoding);
-        input_size += content.as_ref().map_or(TURN_SIZE, |content| content.len());
-        let content = content.unwrap_or_default();
-        let document = Document::parse(&content, &content_type).ok().flatten();
-        write_entry(&mut output, &create_entry(&delivery.header, roster), &content, document);
+        let (entry, Source { payload, encoding, .. }) =
+            (create_entry(&delivery.header, roster), Source::from(&delivery));
+        let max_size = entry.get_budget().min(MAX_EXPANDED_SIZE);
+        // A malformed payload reads as empty, which is no valid document.
+        let content = expand_prefix(&payload, encoding, max_size + 1).unwrap_or_default();
+        input_size += if content.is_empty() { max_size } else { content.len() };
+        write_entry(&entry, &mut output, (content.len() <= max_size).then_some(&content), now);
     }
     output.into()
 }
@@ -185,5 +180,6 @@ fn create_entry(header: &Header, roster: &Roster) -> FeedEntry {
         expires: values.expires_micros.map(to_timestamp),
         priority: values.priority,
         bbox: values.bbox,
+        signed_size: header.message_size(),
     }
 }

@@ -37,12 +37,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use documents::Parser;
+pub use documents::expand_prefix;
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::{CurrentState, Reader};
 use pool::MemoryPool;
 pub use pool::{Lease, MAX_UNLEASED_SIZE, Pool};
 pub use problem::ApiError;
 
+use crate::alerts::Alerts;
 use crate::disk_space::DiskMonitor;
 use crate::driver::{Clock, Handle};
 use crate::metrics::HttpMetrics;
@@ -58,6 +60,7 @@ pub struct Api {
     pub handle: Handle,
     pub reader: Reader,
     state: CurrentState,
+    alerts: Alerts,
     clock: Clock,
     pub streams: Streams,
     pub shutdown: Shutdown,
@@ -82,7 +85,7 @@ impl Api {
 pub fn create_router(
     member_id: MemberId,
     handle: Handle,
-    (reader, state): (Reader, CurrentState),
+    (reader, state, alerts): (Reader, CurrentState, Alerts),
     clock: Clock,
     tokens: Arc<Tokens>,
     disk: Arc<DiskMonitor>,
@@ -93,6 +96,7 @@ pub fn create_router(
         handle,
         reader,
         state,
+        alerts,
         clock,
         // The remaining connections stay available to publishers and health checks.
         streams: Streams::new(server.max_connections() / 2),

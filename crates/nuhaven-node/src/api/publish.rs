@@ -16,14 +16,15 @@ use nuhaven_proto::types::{KeyHash, MessageId};
 
 use super::attribute_parameters::{AttributeParameters, check_payload_encoding};
 use super::body::BodyLimit;
-use super::derivation::derive_from_payload;
+use super::derivation::{ParsedPayload, finish_derivation, parse_payload, prepare_alert, track_request};
 use super::documents::Source;
 use super::headers::create_header_error;
 use super::outbox::create_receipt;
 use super::request::{Query, create_parameter_error, parse_id};
 use super::stream_parameters::parse_time;
 use super::{Api, ApiError, ApiResult, Caller};
-use crate::publishing::PublishOutcome;
+use crate::alerts::TrackedUpdate;
+use crate::publishing::{PublishOutcome, Submission};
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 const MAX_IDEMPOTENCY_KEY_SIZE: usize = 1024;
@@ -74,11 +75,12 @@ pub async fn publish_message(
     let payload = PAYLOAD_LIMIT.read_body(&headers, body).await?;
     let (start, _protection) = (Instant::now(), caller.connection.protect());
     let input = UpdateInput { links, content_type, key, first_attempt, should_derive, may_queue, parameters, payload };
-    let (request, warnings) = input.into_request(&api, &caller).await?;
-    let outcome = api.handle.call_deferred(move |event_loop, reply| _ = event_loop.publish(request, timeout, reply));
-    let status = convert_outcome(&api, outcome.await.map_err(|_| create_stop_error())?)?;
+    let (submission, builder) = input.into_submission(&api, &caller, start).await?;
+    let deadline = Instant::now() + timeout;
+    let outcome = api.handle.call_deferred(move |event_loop, reply| _ = event_loop.publish(submission, timeout, reply));
+    let receipt = builder.convert_outcome(&api, outcome.await.map_err(|_| create_stop_error())?, deadline).await?;
     api.metrics.record_publish(start.elapsed());
-    Ok(respond_with_receipt(Receipt { warnings, ..create_receipt(&api, status) }))
+    Ok(respond_with_receipt(receipt))
 }
 
 pub struct WaitParameters {
@@ -111,41 +113,54 @@ pub struct UpdateInput {
 }
 
 impl UpdateInput {
-    /// Validates the update, and returns the engine's request with the warnings for the publisher.
-    pub async fn into_request(self, api: &Api, caller: &Caller) -> ApiResult<(PublishRequest, Vec<String>)> {
+    /// Validates the update. `start` is that of the HTTP request.
+    pub async fn into_submission(
+        self,
+        api: &Api,
+        caller: &Caller,
+        start: Instant,
+    ) -> ApiResult<(Submission, ReceiptBuilder)> {
         let Self { links, content_type, key, first_attempt, should_derive, may_queue, mut parameters, payload } = self;
         let key = key.as_deref();
-        let mut link_ids = links.iter().map(|text| parse_id("link", text)).collect::<ApiResult<Vec<_>>>()?;
+        let link_ids = links.iter().map(|text| parse_id("link", text)).collect::<ApiResult<Vec<_>>>()?;
         let first_attempt_micros = first_attempt.map(|text| parse_time("first_attempt", &text)).transpose()?;
         if first_attempt_micros.is_some() && key.is_none() {
             return Err(create_parameter_error("first_attempt needs the Idempotency-Key of that attempt"));
         }
         check_payload_encoding(parameters.payload_encoding(), &payload).await?;
         let key_hash = key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key));
-        let mut warnings = Vec::new();
+        let mut parsed = ParsedPayload::default();
         if should_derive {
             let encoding = parameters.payload_encoding();
             let source = Source { payload: payload.clone(), content_type: content_type.clone(), encoding };
-            warnings = derive_from_payload(api, source, key_hash, &mut parameters, &mut link_ids).await?;
+            parsed = parse_payload(api, source).await?;
         }
+        let stated_hash = parsed.alert.is_some().then(|| parameters.compute_stated_hash(&link_ids)).transpose()?;
+        let stated = parameters.get_stated_fields();
+        parameters.add_defaults(parsed.attributes);
         let attributes = parameters.encode()?;
         let request = PublishRequest {
             key_hash,
             bare_key_hash: key.map(KeyHash::from_key),
             links: resolve_links(api, link_ids).await?,
-            content_type,
+            content_type: parsed.content_type.unwrap_or(content_type),
             attributes,
             payload,
             first_attempt_micros,
             may_queue,
-            stated_hash: None,
+            stated_hash,
         };
-        Ok((request, warnings))
+        let tracked = match parsed.alert {
+            Some(alert) => Some(prepare_alert(api, &alert, stated, &request, start).await?),
+            None => track_request(api, &request).await,
+        };
+        let tracked = tracked.map(Arc::new);
+        Ok((Submission { request, tracked: tracked.clone() }, ReceiptBuilder { tracked, warnings: parsed.warnings }))
     }
 }
 
 /// Looks up the delivered messages among `ids`, which keeps most reads of the log off the engine thread.
-async fn resolve_links(api: &Api, ids: Vec<MessageId>) -> ApiResult<Vec<Link>> {
+pub async fn resolve_links(api: &Api, ids: Vec<MessageId>) -> ApiResult<Vec<Link>> {
     if ids.len() > MAX_LINK_COUNT {
         return Err(MessageError::LinkCount(ids.len()).into());
     }
@@ -175,6 +190,23 @@ fn create_unknown_error(cause: &str) -> ApiError {
 
 pub fn create_stop_error() -> ApiError {
     create_unknown_error("the node stopped")
+}
+
+/// What the answer to a submission needs besides its outcome.
+pub struct ReceiptBuilder {
+    tracked: Option<Arc<TrackedUpdate>>,
+    warnings: Vec<String>,
+}
+
+impl ReceiptBuilder {
+    /// `deadline` is that of the request's `timeout_ms`.
+    pub async fn convert_outcome(self, api: &Api, outcome: PublishOutcome, deadline: Instant) -> ApiResult<Receipt> {
+        let (status, warnings) = match self.tracked {
+            Some(tracked) => finish_derivation(api, &tracked, outcome, deadline).await?,
+            None => (convert_outcome(api, outcome)?, Vec::new()),
+        };
+        Ok(Receipt { warnings: [self.warnings, warnings].concat(), ..create_receipt(api, status) })
+    }
 }
 
 /// Every error but a 500 means that nothing is published.

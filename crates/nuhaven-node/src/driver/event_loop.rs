@@ -5,7 +5,7 @@ use std::{thread, time::Duration};
 
 use nuhaven_client::types::{Heartbeat, NodeProblem, NodeState};
 use nuhaven_net::Endpoint;
-use nuhaven_proto::engine::{self, Engine, Event, Output, Protocol, PublishRequest};
+use nuhaven_proto::engine::{self, Engine, Event, Output, Protocol};
 use nuhaven_proto::storage::FinishedLookup;
 use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::Reader;
@@ -15,7 +15,7 @@ use super::problems::{self, ProblemLog};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
 use super::{Clock, Job, MAX_FINISHED_LOOKUPS, STALL_TIMEOUT, Shared};
 use crate::allocator::AllocatorSwitch;
-use crate::publishing::{PublishOutcome, PublishRequests};
+use crate::publishing::{PublishOutcome, PublishRequests, Submission};
 
 /// Keeps a burst of client requests from delaying peer traffic.
 const MAX_JOBS_PER_ITERATION: usize = 256;
@@ -110,7 +110,7 @@ impl EventLoop {
     /// See [`PublishRequests::submit`].
     pub fn publish(
         &mut self,
-        request: PublishRequest,
+        submission: Submission,
         timeout: Duration,
         reply: oneshot::Sender<PublishOutcome>,
     ) -> bool {
@@ -118,7 +118,7 @@ impl EventLoop {
             drop(reply.send(PublishOutcome::StorageFailed));
             return false;
         }
-        self.publish_requests.submit(self.protocol.engine(), self.now, request, timeout, reply)
+        self.publish_requests.submit(self.protocol.engine(), self.now, submission, timeout, reply)
     }
 
     /// Makes every waiting publish reply within `timeout`.

@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use nuhaven_proto::engine::PublishRequest;
 use nuhaven_proto::types::{MessageId, MessageRef};
+
+use super::Submission;
 
 const MAX_HELD_BYTES: usize = 32 << 20;
 /// The most that the links and the content type of a request take.
@@ -23,7 +24,7 @@ pub enum HoldCause {
 }
 
 pub struct HeldRequest<R> {
-    pub request: PublishRequest,
+    pub submission: Submission,
     pub reply: R,
     /// When the client stops waiting for its links and for the state `saved`.
     pub deadline: Duration,
@@ -33,7 +34,7 @@ pub struct HeldRequest<R> {
 
 impl<R> HeldRequest<R> {
     fn get_size(&self) -> usize {
-        self.request.payload.len() + REQUEST_OVERHEAD
+        self.submission.request.payload.len() + REQUEST_OVERHEAD
     }
 }
 
@@ -80,7 +81,7 @@ impl<R> HeldRequests<R> {
             return;
         }
         for entry in &mut self.entries {
-            for link in entry.held.request.links.iter_mut().filter(|link| link.id == update.id) {
+            for link in entry.held.submission.request.links.iter_mut().filter(|link| link.id == update.id) {
                 link.update = Some(update);
             }
             if entry.cause == HoldCause::Link(update.id) {

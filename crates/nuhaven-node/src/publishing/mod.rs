@@ -8,7 +8,7 @@ mod held;
 mod tests;
 mod waiters;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use held::{HeldRequest, HeldRequests, HoldCause};
 use nuhaven_proto::engine::{Engine, Event, NodeState, PublishError, PublishRequest, UpdateState, UpdateStatus};
@@ -16,6 +16,8 @@ use nuhaven_proto::message::OutboxId;
 use nuhaven_proto::types::{MessageId, Now};
 pub use waiters::Progress;
 use waiters::Waiters;
+
+use crate::alerts::TrackedUpdate;
 
 /// How long after its arrival a request may wait for the fence, for capacity and for its signature, whatever its own
 /// timeout. It is half of the clients' response timeout.
@@ -36,9 +38,21 @@ pub enum PublishOutcome {
     Unknown,
 }
 
+pub struct Submission {
+    pub request: PublishRequest,
+    /// Present if the index of this member's alerts must complete the request, or learn of it.
+    pub(crate) tracked: Option<Arc<TrackedUpdate>>,
+}
+
+impl From<PublishRequest> for Submission {
+    fn from(request: PublishRequest) -> Self {
+        Self { request, tracked: None }
+    }
+}
+
 /// The part of [`Engine`] that publish requests use.
 pub trait Sender {
-    fn publish(&mut self, now: Now, request: PublishRequest) -> Result<UpdateStatus, PublishError>;
+    fn publish(&mut self, now: Now, submission: &Submission) -> Result<UpdateStatus, PublishError>;
     fn find_update(&mut self, id: OutboxId) -> Option<UpdateStatus>;
     fn request_fence(&mut self);
     fn get_progress(&self) -> Progress;
@@ -47,8 +61,15 @@ pub trait Sender {
 }
 
 impl Sender for Engine {
-    fn publish(&mut self, now: Now, request: PublishRequest) -> Result<UpdateStatus, PublishError> {
-        Engine::publish(self, now, request)
+    fn publish(
+        &mut self,
+        now: Now,
+        Submission { request, tracked }: &Submission,
+    ) -> Result<UpdateStatus, PublishError> {
+        match tracked {
+            Some(tracked) => tracked.publish(self, now, request),
+            None => Engine::publish(self, now, request.clone()),
+        }
     }
 
     fn find_update(&mut self, id: OutboxId) -> Option<UpdateStatus> {
@@ -93,12 +114,17 @@ impl<R> PublishRequests<R> {
         &mut self,
         sender: &mut impl Sender,
         now: Now,
-        request: PublishRequest,
+        submission: impl Into<Submission>,
         timeout: Duration,
         reply: R,
     ) -> bool {
         let (deadline, accept_deadline) = (now.monotonic + timeout, now.monotonic + ACCEPT_TIMEOUT);
-        self.try_publish(sender, now, HeldRequest { request, reply, deadline, accept_deadline }, None)
+        self.try_publish(
+            sender,
+            now,
+            HeldRequest { submission: submission.into(), reply, deadline, accept_deadline },
+            None,
+        )
     }
 
     /// Call it for each event of a `poll_output`, before [`Self::poll_outcomes`].
@@ -171,7 +197,7 @@ impl<R> PublishRequests<R> {
             self.held.insert(HoldCause::Fence, held.accept_deadline, held);
             return false;
         }
-        let error = match sender.publish(now, held.request.clone()) {
+        let error = match sender.publish(now, &held.submission) {
             Ok(status) => {
                 self.waiters.insert(status, held.deadline, held.accept_deadline, held.reply);
                 return !matches!(status.state, UpdateState::Failed(_));

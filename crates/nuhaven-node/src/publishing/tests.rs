@@ -15,8 +15,8 @@ struct FakeSender {
 }
 
 impl Sender for FakeSender {
-    fn publish(&mut self, _: Now, request: PublishRequest) -> Result<UpdateStatus, PublishError> {
-        self.received.push(request);
+    fn publish(&mut self, _: Now, submission: &Submission) -> Result<UpdateStatus, PublishError> {
+        self.received.push(submission.request.clone());
         self.result.clone()
     }
 

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, run_async};
 
-fn post_batch(node: &Node, query: &str, lines: &[Value]) -> Vec<Value> {
+pub fn post_batch(node: &Node, query: &str, lines: &[Value]) -> Vec<Value> {
     let body: String = lines.iter().map(|line| format!("{line}\n")).collect();
     let text = node.post(&format!("/v1/batches?{query}")).body(body).expect_status(200).text().unwrap();
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()

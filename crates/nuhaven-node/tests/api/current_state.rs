@@ -27,16 +27,16 @@ fn read_state(node: &Node, query: &str) -> Vec<String> {
     node.get(&format!("/v1/state?{query}")).read_ids()
 }
 
-fn set_minimal_age(node: &mut NodeSpec) {
+pub fn set_minimal_age(node: &mut NodeSpec) {
     node.config.retention.max_age_hours = 0.001;
 }
 
-fn stop_and_extend_retention(node: &mut Node) {
+pub fn stop_and_extend_retention(node: &mut Node) {
     node.stop();
     node.config.retention.max_age_hours = 1.0;
 }
 
-fn wait_until_pruned(node: &Node) {
+pub fn wait_until_pruned(node: &Node) {
     wait_until("an empty log", || node.get("/v1/deliveries?limit=1").read_lines().next().is_none());
 }
 

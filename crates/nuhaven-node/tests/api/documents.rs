@@ -7,7 +7,7 @@ use reqwest::blocking::RequestBuilder;
 use serde_json::Value;
 
 use crate::network::{Network, Node, RequestExt};
-use crate::outbox::{start_recovering_node, wait_for_outcome};
+use crate::outbox::wait_for_outcome;
 
 pub const ALERT: &str = include_str!("../../../nuhaven-formats/tests/samples/flood.cap");
 pub const MAP: &str = include_str!("../../../nuhaven-formats/tests/samples/fire.geojson");
@@ -56,8 +56,7 @@ fn revisions_keep_the_subject_and_cite_the_alerts_that_they_reference() {
     let (other, _) = publish_alert(node, &ALERT.replace("flood-1", "storm-1"), "");
     let merged = create_revision("flood-4", "Update", &["flood-1", "storm-1"]);
     let (record, warnings) = publish_alert(node, &merged, &format!("link={}", other.id));
-    assert_eq!(record.links.len(), 2);
-    assert!(warnings.concat().contains("storm-1\", which this update does not replace"), "{warnings:?}");
+    assert_eq!((record.links.len(), record.attributes.subject, warnings), (2, other.attributes.subject, vec![]));
 }
 
 #[test]
@@ -66,8 +65,9 @@ fn alert_of_another_member_is_cited_but_never_selects_the_subject() {
     let (node, other_node) = (&network.nodes[0], &network.nodes[1]);
     let (foreign, _) = publish_alert(other_node, ALERT, "subject=road/9");
     node.wait_for_delivery(&foreign.id);
-    let (first, _) = publish_alert(node, &create_revision("flood-2", "Cancel", &["flood-1"]), "");
-    assert_eq!((first.links, first.attributes.subject.unwrap()), (vec![foreign.id], SUBJECT.to_owned()));
+    let (first, warnings) = publish_alert(node, &create_revision("flood-2", "Cancel", &["flood-1"]), "");
+    assert_eq!((first.links, first.attributes.subject.unwrap()), (vec![foreign.id], SUBJECT.replace('1', "2")));
+    assert!(warnings.concat().contains("ends nothing"), "{warnings:?}");
 
     let (own, _) = publish_alert(node, ALERT, "");
     node.wait_for_delivery(&publish_alert(other_node, ALERT, "").0.id);
@@ -94,7 +94,9 @@ fn retry_repeats_the_update_although_a_referenced_alert_has_arrived() {
 
 #[test]
 fn chain_of_unsaved_revisions_has_one_subject() {
-    let mut network = start_recovering_node();
+    let mut network = Network::start(2, |_| {});
+    publish_alert(&network.nodes[0], ALERT, "");
+    network.nodes[1].stop();
     let submit_revision = |node: &Node, index: usize| {
         let alert = create_revision(&format!("flood-{}", index + 1), "Update", &[&format!("flood-{index}")]);
         let request = create_request(node, CAP_MEDIA_TYPE, alert, "queue=true&timeout_ms=0");

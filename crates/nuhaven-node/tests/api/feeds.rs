@@ -1,6 +1,6 @@
 //! The Atom and GeoJSON feeds.
 
-use nuhaven_client::types::Receipt;
+use nuhaven_client::{compress_payload, types::Receipt};
 use nuhaven_formats::{CAP_MEDIA_TYPE, Document, GEOJSON_MEDIA_TYPE};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -82,6 +82,22 @@ fn feeds_show_the_current_state_and_no_document_breaks_them() {
     assert_eq!(find_element("category").attribute("term"), Some("<a>\"\u{fffd}"));
     assert_eq!(find_element("link").attribute("href").unwrap(), format!("../messages/{alert_id}/payload"));
     assert!(!node.get("/v1/feeds/cap.atom?near=0,0,1000").expect_status(200).text().unwrap().contains("<entry>"));
+}
+
+#[test]
+fn small_entry_that_expands_is_not_parsed_for_a_feed() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    let map = format!(r#"{{"type":"MultiPoint","coordinates":[{}[1,2]]}}"#, "[1,2],".repeat(170_000));
+    let query = "subject=map&payload_encoding=gzip&expires=2100-01-01 00:00:00%2B01:00&timeout_ms=50000";
+    let receipt: Receipt =
+        create_request(node, GEOJSON_MEDIA_TYPE, compress_payload(map.as_bytes()).unwrap(), query).expect_json(201);
+    assert!(receipt.warnings.concat().contains("max_expansion_factor"), "{receipt:?}");
+    let feed: Value = node.get("/v1/feeds/current.geojson?provisional=true").expect_json(200);
+    let Value::Object(feature) = &feed["features"][0] else { panic!("{feed}") };
+    assert_eq!(feature["geometry"], json!({"type": "Point", "coordinates": [1.0, 2.0]}));
+    assert_eq!(feature["properties"]["expires"], "2099-12-31T23:00:00.000Z");
+    assert!(feature["properties"]["feed_notice"].as_str().unwrap().contains("too large"));
 }
 
 #[test]

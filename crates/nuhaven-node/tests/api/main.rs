@@ -1,5 +1,6 @@
 //! The HTTP API of whole nodes that talk over loopback sockets.
 
+mod alert_model;
 mod aliases;
 mod attributes;
 mod batches;
@@ -31,6 +32,7 @@ mod receipts;
 mod requests;
 mod restored_updates;
 mod retries;
+mod revisions;
 mod saved_keys;
 mod stalls;
 mod streams;

@@ -37,3 +37,26 @@ fn publish_validates_a_document_and_derives_what_the_options_omit() {
     let stderr = spawn_publisher("alert.xml", &update, "").expect_success().read_stderr();
     assert!(stderr.contains("warning: 1 of 1 <references>"), "{stderr}");
 }
+
+#[test]
+fn alert_under_a_generic_type_reaches_the_state_and_a_saved_feed() {
+    let testnet = Testnet::start(4);
+    let spawn_publisher = |content: &str, options: &str| {
+        fs::write(testnet.resolve_path("alert.xml"), content).unwrap();
+        testnet.spawn_client(0, &format!("publish alert.xml --timeout-ms 60000 {options}"))
+    };
+    spawn_publisher("", "").expect_failure("the payload is empty");
+    let element = &ALERT[ALERT.find("<alert").unwrap()..];
+    let stderr = spawn_publisher(&format!("<envelope>{element}</envelope>"), "").expect_success().read_stderr();
+    assert!(stderr.contains("is inside <envelope>"), "{stderr}");
+
+    let info = &ALERT[ALERT.find("<info>").unwrap()..ALERT.find("</alert>").unwrap()];
+    let alert =
+        ALERT.replace("Public", "Private").replace(info, &(info.repeat(10) + &info.replace("Flood in", "Leave")));
+    let stderr = spawn_publisher(&alert, "--content-type text/xml").expect_success().read_stderr();
+    assert!(stderr.contains("<scope> is Private"), "{stderr}");
+    let state = testnet.spawn_client(0, "state --provisional").expect_success().read_stdout();
+    assert!(state.contains("Not a public alert: Private") && state.contains("Leave Zürich"), "{state}");
+    let feed = testnet.spawn_client(0, "state --provisional --feed atom").expect_success().read_stdout();
+    assert!(feed.contains(r#"<feed xml:base="http://127.0.0.1:"#) && feed.contains("Leave Zürich"), "{feed}");
+}

@@ -1,0 +1,130 @@
+//! Derives an update, gives it to the engine and adds it to the index, in one step of the engine thread.
+
+use nuhaven_formats::cap::AlertSummary;
+use nuhaven_proto::engine::{Engine, Link, PublishError, PublishRequest, UpdateState, UpdateStatus};
+use nuhaven_proto::message::OutboxId;
+use nuhaven_proto::types::{KeyHash, Now};
+use parking_lot::Mutex;
+
+use super::Alerts;
+use super::own::{OwnAlerts, OwnUpdate};
+use super::rules::{Cancellation, Derivation, Plan, View};
+
+/// An update that is an alert or has a subject.
+pub struct TrackedUpdate {
+    alerts: Alerts,
+    alert: Option<AlertSummary>,
+    derivation: Option<Derivation>,
+    result: Mutex<DerivationResult>,
+}
+
+#[derive(Default)]
+pub struct DerivationResult {
+    pub warnings: Vec<String>,
+    /// Whether the engine has accepted the alert. A refusal is then that of a cancellation.
+    pub is_accepted: bool,
+    /// The cancellations that follow the alert.
+    pub cancellation_ids: Vec<OutboxId>,
+}
+
+impl TrackedUpdate {
+    /// The update is published as the client has stated it.
+    pub fn new(alerts: Alerts, alert: Option<AlertSummary>) -> Self {
+        Self { alerts, alert, derivation: None, result: Mutex::default() }
+    }
+
+    pub fn from_derivation(alerts: Alerts, derivation: Derivation) -> Self {
+        let update = Self::new(alerts, Some(derivation.alert.clone()));
+        Self { derivation: Some(derivation), ..update }
+    }
+
+    pub fn take_result(&self) -> DerivationResult {
+        std::mem::take(&mut self.result.lock())
+    }
+
+    /// Like [`Engine::publish`]. Each attempt of a held request derives again, and adds the missing cancellations.
+    pub fn publish(
+        &self,
+        engine: &mut Engine,
+        now: Now,
+        request: &PublishRequest,
+    ) -> Result<UpdateStatus, PublishError> {
+        let own = &mut *self.alerts.0.own.lock();
+        let Some(derivation) = &self.derivation else {
+            return accept_update(
+                own,
+                engine,
+                now,
+                Plan { request: request.clone(), warnings: Vec::new() },
+                &self.alert,
+            );
+        };
+        let repeated = find_repeated_request(engine, now, request, derivation.first_attempt.as_ref());
+        // A retry of a revision needs the entries too, because it adds the missing cancellations.
+        let is_answered = matches!(repeated, Ok(Some(_))) && derivation.alert.revised_names.is_empty();
+        if derivation.needs_history() && !is_answered && !self.alerts.is_own_complete() {
+            return Err(engine.get_send_error().unwrap_or(PublishError::Recovering));
+        }
+        let plan = match repeated? {
+            Some(request) => {
+                let warnings = own.find_by_request(derivation.alert.name, request).map(|first| first.warnings.to_vec());
+                Plan { request: request.clone(), warnings: warnings.unwrap_or_default() }
+            }
+            None => derivation.create_plan(&mut View { own, engine }, request)?,
+        };
+        let result = &mut *self.result.lock();
+        result.warnings = plan.warnings.clone();
+        let mut status = accept_update(own, engine, now, plan, &self.alert)?;
+        if matches!(status.state, UpdateState::Failed(_)) {
+            return Ok(status);
+        }
+        result.is_accepted = true;
+        // With this link, a cancellation fails if the revision does. A saved revision may be pruned.
+        let revision_link = Link { id: status.outbox_id.to_id(), update: status.reference };
+        let revision_link = (status.state != UpdateState::Saved).then_some(revision_link);
+        for Cancellation { attributes, link } in derivation.list_cancellations(&mut View { own, engine })? {
+            let (key_hash, links) = (KeyHash(rand::random()), revision_link.into_iter().chain(link).collect());
+            let request = PublishRequest { key_hash, links, attributes, may_queue: true, ..PublishRequest::default() };
+            let cancellation = accept_update(own, engine, now, Plan { request, warnings: Vec::new() }, &None)?;
+            result.cancellation_ids.push(cancellation.outbox_id);
+            status.batch = status.batch.max(cancellation.batch);
+        }
+        Ok(status)
+    }
+}
+
+/// If `request` is a retry, returns a request that the engine answers with the earlier update.
+fn find_repeated_request<'a>(
+    engine: &mut Engine,
+    now: Now,
+    request: &'a PublishRequest,
+    first_attempt: Option<&'a PublishRequest>,
+) -> Result<Option<&'a PublishRequest>, PublishError> {
+    match (engine.is_repeated(now, request.clone()), first_attempt) {
+        (Err(PublishError::KeyReused(_)), Some(first)) if engine.is_repeated(now, first.clone())? => Ok(Some(first)),
+        (result, _) => Ok(result?.then_some(request)),
+    }
+}
+
+fn accept_update(
+    own: &mut OwnAlerts,
+    engine: &mut Engine,
+    now: Now,
+    Plan { request, warnings }: Plan,
+    alert: &Option<AlertSummary>,
+) -> Result<UpdateStatus, PublishError> {
+    // The request replaces a failed or deleted update with its key, and follows those that were accepted since.
+    if let Some((order, update)) = own.find_unsaved(request.key_hash)
+        && (View { own, engine }).find_link(update)?.is_none()
+    {
+        own.remove_update(order);
+    }
+    let attributes = request.attributes.clone();
+    let status = engine.publish(now, request)?;
+    if matches!(status.state, UpdateState::Queued | UpdateState::Pending)
+        && let Some(update) = OwnUpdate::new(status.outbox_id, &attributes, alert.clone())
+    {
+        own.insert_accepted(OwnUpdate { warnings: warnings.into(), ..update });
+    }
+    Ok(status)
+}

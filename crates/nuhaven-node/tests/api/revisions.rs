@@ -1,0 +1,172 @@
+//! The cases of CAP revisions that the model lacks: the outbox, pruning, reused identifiers and older releases.
+
+use nuhaven_client::types::{Delivery, Priority, Receipt};
+use nuhaven_formats::CAP_MEDIA_TYPE;
+use reqwest::blocking::RequestBuilder;
+
+use crate::current_state::{publish_update, set_minimal_age, stop_and_extend_retention, wait_until_pruned};
+use crate::documents::{ALERT, create_request, create_revision, publish_alert};
+use crate::network::{Network, Node, RequestExt, wait_until};
+use crate::outbox::{create_delete_request, list_receipts, start_recovering_node, wait_for_outcome};
+
+const SUBJECT: &str = "cap/ema@example.org/flood-1";
+
+fn list_subjects(node: &Node) -> Vec<String> {
+    node.wait_for_status("/v1/state", 200);
+    node.get("/v1/state").read_deliveries().filter_map(|entry| entry.attributes.subject).collect()
+}
+
+fn create_keyed_request(node: &Node, alert: &str, key: &str, query: &str) -> RequestBuilder {
+    create_request(node, CAP_MEDIA_TYPE, alert, query).header("idempotency-key", key)
+}
+
+/// The request has the digest and the content that release 0.9.0 derived.
+fn publish_as_0_9_0(node: &Node, alert: &str, key: &str, query: &str) -> Receipt {
+    let path =
+        format!("/v1/messages?timeout_ms=50000&subject={SUBJECT}&priority=urgent&bbox=8.25,47.3,8.6,47.5&{query}");
+    let request = node.post(&path).header("content-type", CAP_MEDIA_TYPE).header("idempotency-key", key);
+    request.body(alert.to_owned()).expect_json(201)
+}
+
+#[test]
+fn chain_of_release_0_9_0_is_retried_and_ended() {
+    let mut network = Network::start(4, |_| {});
+    let (node, expires) = (&mut network.nodes[0], "expires=2120-01-09T05:00:00Z");
+    // The alert flood-1 was never published, but gave the chain its subject.
+    let revisions =
+        [("flood-2", "flood-1"), ("flood-3", "flood-2")].map(|(id, other)| create_revision(id, "Update", &[other]));
+    let first = publish_as_0_9_0(node, &revisions[0], "a", expires);
+    let second = publish_as_0_9_0(node, &revisions[1], "b", &format!("{expires}&link={}", first.id));
+    node.stop();
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    let cancellation = create_revision("flood-4", "Cancel", &["flood-3"]);
+    let (record, warnings) = publish_alert(node, &cancellation, "");
+    assert_eq!((record.attributes.subject.as_deref(), warnings, list_subjects(node)), (Some(SUBJECT), vec![], vec![]));
+    for (alert, key, receipt) in [(&revisions[0], "a", first), (&revisions[1], "b", second)] {
+        assert_eq!(create_keyed_request(node, alert, key, "").expect_json::<Receipt>(201), receipt);
+        create_keyed_request(node, alert, key, "priority=routine").expect_problem(422, "key_reused");
+    }
+    assert!(list_subjects(node).is_empty());
+}
+
+#[test]
+fn merge_cancels_each_further_entry_with_its_priority_and_area() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    publish_alert(node, ALERT, "");
+    let (storm, _) =
+        publish_alert(node, &ALERT.replace("flood-1", "storm-1"), "subject=storm&priority=important&bbox=1,2,3,4");
+    publish_alert(node, &ALERT.replace("flood-1", "road-1"), "subject=road");
+    publish_update(node, "subject=road");
+    let (merge, warnings) =
+        publish_alert(node, &create_revision("flood-2", "Update", &["flood-1", "storm-1", "road-1"]), "");
+    assert_eq!((merge.attributes.bbox, warnings), ("1,2,8.6,47.5".parse().ok(), vec![]));
+    assert_eq!(list_subjects(node), ["road", SUBJECT]);
+    let Delivery { attributes, links, .. } = node.get("/v1/deliveries").read_deliveries().last().unwrap();
+    assert_eq!(
+        (attributes.subject.as_deref(), attributes.cancel, links),
+        (Some("storm"), true, vec![merge.id, storm.id])
+    );
+    assert_eq!((attributes.priority, attributes.bbox), (Priority::Important, storm.attributes.bbox));
+}
+
+#[test]
+fn recovering_node_refuses_what_depends_on_its_history_and_queues_a_new_alert() {
+    let mut network = start_recovering_node();
+    let node = &network.nodes[0];
+    for alert in [&create_revision("flood-2", "Cancel", &["flood-1"]), ALERT] {
+        create_request(node, CAP_MEDIA_TYPE, alert, "queue=true").expect_problem(503, "recovering");
+    }
+    let new_alert = ALERT.replace("2020-01-08T06:00:00+01:00", &jiff::Timestamp::now().to_string());
+    let submit_alert =
+        |alert, key, query| create_keyed_request(node, alert, key, query).expect_json::<Receipt>(202).outbox_id;
+    let deleted_id = submit_alert(ALERT, "a", "queue=true&subject=river/3");
+    let id = submit_alert(&new_alert, "b", "queue=true");
+    create_delete_request(node, &deleted_id).expect_status(202);
+    network.nodes[0].stop();
+    network.nodes[0].start();
+    assert_eq!(
+        create_keyed_request(&network.nodes[0], &new_alert, "b", "queue=true").expect_json::<Receipt>(202).outbox_id,
+        id
+    );
+    network.start_stopped_nodes();
+    assert_eq!(
+        (wait_for_outcome(&network.nodes[0], &id), list_subjects(&network.nodes[0])),
+        (None, vec![SUBJECT.to_owned()])
+    );
+}
+
+#[test]
+fn retry_adds_the_cancellation_that_is_missing() {
+    let mut network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    publish_alert(node, ALERT, "");
+    publish_alert(node, &ALERT.replace("flood-1", "storm-1"), "subject=storm");
+    // The revision cites a message of an earlier roster version, so it stays queued while the other node is stopped.
+    let cited_id = network.nodes[1].publish("cited");
+    node.wait_for_delivery(&cited_id);
+    network.nodes[1].stop();
+    let (node, roster) = (&network.nodes[0], network.create_second_roster(|_| {}));
+    node.request(reqwest::Method::PUT, "/v1/roster").body(roster).expect_status(200);
+    node.wait_for_status("/readyz", 503);
+    let merge = create_revision("flood-2", "Update", &["flood-1", "storm-1"]);
+    let submit_merge = || {
+        create_keyed_request(node, &merge, "a", &format!("timeout_ms=0&link={cited_id}")).expect_json::<Receipt>(202)
+    };
+    let merge_id = submit_merge().outbox_id;
+    submit_merge();
+    let [_, cancellation] = &list_receipts(node)[..] else { panic!("{:?}", list_receipts(node)) };
+    create_delete_request(node, &cancellation.outbox_id).expect_status(204);
+    assert_eq!(submit_merge().outbox_id, merge_id);
+    network.start_stopped_nodes();
+    wait_until("the cancellation", || list_subjects(&network.nodes[0]) == [SUBJECT]);
+}
+
+#[test]
+fn pruning_changes_neither_a_subject_nor_a_retry() {
+    let mut network = Network::start(4, set_minimal_age);
+    let node = &network.nodes[0];
+    publish_alert(node, ALERT, "");
+    publish_alert(node, &create_revision("flood-2", "Update", &["flood-1"]), "");
+    let (latest, _) = publish_alert(node, &create_revision("flood-3", "Update", &["flood-2"]), "");
+    let (other, _) = publish_alert(&network.nodes[1], &ALERT.replace("flood-1", "storm-1"), "");
+    node.wait_for_delivery(&other.id);
+    network.nodes.iter().for_each(wait_until_pruned);
+    network.nodes.iter_mut().for_each(stop_and_extend_retention);
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    let (replay, warnings) = publish_alert(node, ALERT, "");
+    assert!(replay.attributes.subject.is_none() && warnings.concat().contains("supersedes"), "{warnings:?}");
+    let (cancellation, _) = publish_alert(node, &create_revision("flood-4", "Cancel", &["storm-1", "flood-3"]), "");
+    assert_eq!(cancellation.attributes.subject.as_deref(), Some(SUBJECT));
+    assert_eq!([cancellation.links, cancellation.unverified_links].concat(), [latest.id, other.id]);
+}
+
+#[test]
+fn reused_identifier_with_a_later_time_is_a_new_alert() {
+    let network = Network::start(2, |_| {});
+    let (node, reused) = (&network.nodes[0], ALERT.replace("2020", "2021"));
+    let update = create_revision("flood-2", "Update", &["flood-1"]);
+    for alert in [ALERT, &update, &reused, &update, &reused] {
+        assert_eq!(publish_alert(node, alert, "").1, [""; 0]);
+    }
+    assert_eq!(list_subjects(node), [SUBJECT.to_owned(), format!("{SUBJECT},2021-01-08T05:00:00Z")]);
+    publish_alert(node, &create_revision("flood-3", "Cancel", &["flood-1"]).replace("2020", "2021"), "");
+    assert_eq!(list_subjects(node), [SUBJECT]);
+}
+
+#[test]
+fn concurrent_siblings_are_all_current() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    publish_alert(node, ALERT, "");
+    std::thread::scope(|scope| {
+        for index in 0..16 {
+            scope.spawn(move || {
+                publish_alert(node, &create_revision(&format!("part-{index}"), "Update", &["flood-1"]), "")
+            });
+        }
+    });
+    assert_eq!(list_subjects(node).len(), 16);
+}
