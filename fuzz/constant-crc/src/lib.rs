@@ -4,7 +4,7 @@ pub fn hash(_bytes: &[u8]) -> u32 {
     0
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Hasher;
 
 impl Hasher {
