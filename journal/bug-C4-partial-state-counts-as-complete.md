@@ -11,7 +11,7 @@
 | A file that was cut at a block's end looked intact | Only the last block of a closed file reaches 8 MiB, so a shorter one is damaged. That needs no new format | `damaged_or_deleted_file_makes_the_state_incomplete_and_never_wrong` |
 | A later format or a read error deleted all files | Both are errors: 503, the problem `current_state`, and a retry | `file_in_another_format_is_kept`, `read_error_at_a_start_deletes_nothing` |
 
-Since the mark is honest, a timeout is now safe: after 30 s without a proof, a ready node names the sender instead of answering 503 for all. The own member is exempt, because its share depends on the result.
+Since the mark is honest, a timeout is now safe: after 30 s without a proof, a ready node names the sender instead of answering 503 for all. For the own member it takes 60 s, so that the updates which have waited for the share fail first. Exempting it was rejected, because two complete listings that disagree after a restore would block it for good.
 A partial sender's later gaps give no 503, so a hostile one can cause that only once.
 
 **Records out of order (C3).** A `late` record, or one below a gap over another chain of carriers, may precede a skipped cancellation. It is not stored, and a fetch decides (`record_that_may_precede_a_skipped_cancellation_revives_no_entry`).

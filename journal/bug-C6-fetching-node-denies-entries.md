@@ -5,6 +5,7 @@
 | Symptom and cause | Fix | Test |
 |---|---|---|
 | C8: `/readyz` ignored the fetch, so replacing four disks in turn lost all 300 entries | It is 503 `state_incomplete` while a sender is missing | `pruned_entry_is_served_cited_and_cancelled_also_by_its_wiped_sender` |
+| C8: after a revocation, a round asked each departed lister for one entry after another, with a timeout of 5 s each | A lister that has timed out leaves the round | `round_ends_after_one_timeout_of_each_silent_lister` |
 | C6: a live entry got 404 during the fetch | 503 while a sender is missing | The same |
 | C6: a queued cancellation failed with `unknown_link`, because the publisher never asked the state | It waits for the fetch, and then looks there once | `wiped_sender_checks_its_queue_against_its_fetched_entries` |
 | C6: links to a fetched entry are unverified, and were not indexed, so it had no `/replies` | All links are indexed. An unverified one matches if it equals the entry's slot and id | `pruned_entry_is_served_cited_and_cancelled_also_by_its_wiped_sender` |

@@ -124,7 +124,7 @@ The fetch after a gap takes 256 entries per round:
 2. An entry stays if 177 of the sample or 68 of the committee list it, and goes if as many omit it. Entries of a recorded range only disappear, so honest members converge.
 3. It pulls the missing messages from up to 8 of those members. A subject that the log has updated since the gap keeps that update.
 
-If more than 335 sample members lack the range too, or after 30 s without a proof for another member's range, an entry is added if 177 or 68 of all listings have it, and none is removed. A node answers one request at a time, in turn, with up to an eighth of its uplink.
+If more than 335 sample members lack the range too, or after 30 s without a proof (60 s for the own member), an entry is added if 177 or 68 of all listings have it, and none is removed. A node answers one request at a time, in turn, with up to an eighth of its uplink.
 
 A node fetches its own member's range first, and the others once it is ready. It repeats the pass of a partial sender, with pauses that double from 1 s to 10 minutes.
 

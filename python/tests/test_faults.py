@@ -1,16 +1,41 @@
 """Batches and subscriptions while nodes are killed."""
 
+import contextlib
 import unittest
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
-from local_federation import TIMEOUT_SECONDS, start_federation, wait_until
-from nuhaven import Delivery, PublishError, Subscription
+from local_federation import TIMEOUT_SECONDS, add_member, start_federation, wait_until
+from nuhaven import Delivery, PublishError, Subscription, Update
 
 # More than one request holds.
 UPDATE_COUNT = 9000
 
 
 class FaultTest(unittest.TestCase):
+    def test_state_follower_waits_for_a_stopped_node_to_serve_a_roster(self) -> None:
+        with start_federation(4) as nodes, contextlib.ExitStack() as stack, ThreadPoolExecutor() as executor:
+            client = nodes[0].client
+            client.publish(Update("closed", subject="road/8"), timeout=TIMEOUT_SECONDS)
+            add_member(stack, nodes, "observer", is_observer=True)
+            wait_until("roster version 2", lambda: client.get_status().roster_version == 2)
+            client.publish(Update("closed", subject="road/9"), timeout=TIMEOUT_SECONDS)
+            entries = client.follow_state()
+            self.assertEqual(next(entries).subject, "road/8")
+            nodes[0].kill_process()
+            second_entry = executor.submit(next, entries)
+            self.assertFalse(wait([second_entry], timeout=1).done)
+            nodes[0].start_process()
+            self.assertEqual(second_entry.result(TIMEOUT_SECONDS).subject, "road/9")
+
+    def test_incomplete_state_is_marked_and_logged(self) -> None:
+        with start_federation(4) as nodes:
+            self.assertFalse(nodes[0].client.get_state().is_incomplete)
+            for node in nodes[1:]:
+                node.kill_process()
+            with self.assertLogs("nuhaven", "WARNING") as logs:
+                wait_until("an incomplete state", lambda: nodes[0].client.get_state(provisional=True).is_incomplete)
+            self.assertIn("current state is incomplete", logs.output[0])
+
     def test_updates_arrive_once_and_in_order_while_the_nodes_of_publisher_and_subscriber_are_killed(self) -> None:
         texts = [str(index) for index in range(UPDATE_COUNT)]
         received: list[tuple[str | None, str]] = []

@@ -11,6 +11,7 @@ use super::tally::{Decision, decide_range, is_valid_listing};
 use super::*;
 use crate::flow::Timer;
 use crate::sample::Samples;
+use crate::timeouts::STALL_TIMEOUT;
 use crate::verify::Verifier;
 
 /// Doubles after each round without progress, up to [`MAX_TIMEOUT`].
@@ -211,11 +212,11 @@ impl Fetch {
             self.next_sender = MemberId(last_range.first.sender.0.wrapping_add(1));
         }
         self.nonce = self.nonce.wrapping_add(1);
-        // This member's updates rely on its entries, so it settles for a part of them only after a proof of their loss.
+        // A part of this member's entries understates its size, so the updates that have waited for them fail first.
         let is_overdue = |&sender: &MemberId| {
-            self.kind == RoundKind::Missing
-                && sender != context.member_id
-                && context.now >= *self.failure_times.entry(sender).or_insert(context.now) + OVERDUE_TIMEOUT
+            let timeout = if sender == context.member_id { STALL_TIMEOUT } else { OVERDUE_TIMEOUT };
+            matches!(self.kind, RoundKind::Own | RoundKind::Missing)
+                && context.now >= *self.failure_times.entry(sender).or_insert(context.now) + timeout
         };
         let overdue_senders = self.ranges.iter().map(|range| range.first.sender).filter(is_overdue).collect();
         let (ranges, counts) = (self.ranges.clone(), self.ranges.iter().map(|_| (None, None)).collect());
@@ -252,7 +253,11 @@ impl Fetch {
 
     fn advance_pulls(&mut self, context: &mut FetchContext<'_>, mut pulls: Pulls) -> Phase {
         let expired = pulls.running.extract_if(.., |_, (deadline, _)| context.now >= *deadline);
-        self.failed_sources.extend(expired.map(|(source, _)| source));
+        for (source, _) in expired {
+            // A member that has left since its listing would otherwise cost a timeout for each entry.
+            pulls.missing.values_mut().for_each(|(_, sources)| sources.retain(|other| *other != source));
+            self.failed_sources.insert(source);
+        }
         while pulls.running.len() < MAX_PARALLEL_PULLS
             && let Some((source, references)) = pulls.select_pull(&self.failed_sources)
         {

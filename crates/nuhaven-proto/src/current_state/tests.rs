@@ -99,7 +99,7 @@ fn run_fetch(respond: impl FnMut(usize, &StateRequest) -> Option<StateReply>) ->
     run_fetch_with_log(Completeness::Missing, |_| Seq(0), respond).map(|(_, fetched)| fetched)
 }
 
-/// Returns the end time and the result of the first successful round within a minute. `respond` gets the responder's rank
+/// Returns the end time and the result of the first successful round within two minutes. `respond` gets the responder's rank
 /// in the sample.
 fn run_fetch_with_log(
     completeness: Completeness,
@@ -111,7 +111,7 @@ fn run_fetch_with_log(
     let ranks = BTreeMap::from_iter(samples.voters().iter().enumerate().map(|(rank, voter)| (voter.member, rank)));
     let (mut fetch, (sender, jobs)) = (Fetch::new(Box::new(BatchVerifier::new([0; 32])), 0, false), channel());
     let mut store = EmptyStore { jobs: sender, durable_end: Seq(0), completeness };
-    (0..600).find_map(|step| {
+    (0..1200).find_map(|step| {
         let now = Duration::from_millis(100 * step);
         store.durable_end = get_durable_end(now);
         fetch.advance_round(&mut FetchContext {
@@ -207,6 +207,27 @@ fn partial_page_ends_with_the_listings_of_the_holders() {
     let FetchedRange { last, messages: pulled, is_partial, .. } = fetched.unwrap();
     assert_eq!((last, is_partial), (messages.last().unwrap().header().slot().seq, true));
     assert_eq!(pulled, messages);
+}
+
+#[test]
+fn round_ends_after_one_timeout_of_each_silent_lister() {
+    let messages = Vec::from_iter((1..=40).map(|index| sign_entry(index, &"x".repeat(60_000))));
+    let (mut listing_count, mut pull_count) = (0, 0);
+    let result = run_fetch_with_log(
+        Completeness::Missing,
+        |_| Seq(0),
+        |_, request| match request {
+            StateRequest::List(_) => {
+                listing_count += 1;
+                answer_request(request, create_listing(Completeness::Complete, &Vec::from_iter(&messages)), &[])
+            }
+            StateRequest::Pull(_) => {
+                pull_count += 1;
+                (pull_count == 1).then(|| StateReply::Messages(vec![messages[0].bytes().clone()]))
+            }
+        },
+    );
+    assert_eq!((result.unwrap().1.messages, pull_count), (messages[..1].to_vec(), listing_count + 1));
 }
 
 #[test]
