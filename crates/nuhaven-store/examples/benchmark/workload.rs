@@ -92,7 +92,8 @@ impl Signer {
 
     fn sign_next(&mut self, sender: MemberId, timestamp_micros: u64, content: Content) -> Result<Message> {
         let prev = self.tips[sender.index()];
-        let slot = Slot { sender, seq: prev.map_or(Seq::new(1, 1 << 30, 0), |prev| Seq(prev.slot.seq.0 + 1)) };
+        let slot =
+            Slot { sender, seq: prev.map_or(Seq::new(1, Seq::MIN_TERM + 1, 0), |prev| Seq(prev.slot.seq.0 + 1)) };
         let message = Draft { slot, prev, timestamp_micros, content, ..Draft::default() }.sign(&self.key)?;
         self.tips[sender.index()] = Some(message.header().reference());
         Ok(message)
