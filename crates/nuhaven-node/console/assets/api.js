@@ -3,6 +3,7 @@
 /** @import { Delivery, Gap, Problem, Receipt, StreamLine } from "./types.js" */
 
 export const TOKEN_STORAGE_KEY = "nuhaven-token";
+export const INCOMPLETE_HEADER = "Nuhaven-Incomplete";
 /** Time without a byte of the response after which the node counts as unreachable. */
 const IDLE_TIMEOUT_MS = 8000;
 /** A complete stream of this type ends with an empty line. */
@@ -56,6 +57,14 @@ export async function sendRequest(path, options, idleTimeoutMs = IDLE_TIMEOUT_MS
 /** Returns the time on the node's clock in RFC 3339. It may be a second and a response's transit time too early. */
 export function estimateNodeTime() {
   return new Date(Date.now() + clockOffsetMs).toISOString();
+}
+
+/**
+ * Returns whether `time` is present and has passed on the node's clock.
+ * @param {string | undefined} time RFC 3339.
+ */
+export function hasPassed(time) {
+  return time !== undefined && Date.parse(time) <= Date.now() + clockOffsetMs;
 }
 
 /** @param {string} path */

@@ -2,6 +2,7 @@
 
 /** @import { Attributes, Content } from "./types.js" */
 
+import { ApiError } from "./api.js";
 import { createBadge, createElement, getElement } from "./dom.js";
 import { formatTime } from "./format.js";
 
@@ -68,18 +69,32 @@ export function fillAttributeFields(values) {
 }
 
 /**
- * Returns the attributes that the fields state. The node validates them.
+ * Returns the attributes that the fields state. The node validates their values.
  * @param {Record<string, string>} values
  * @returns {Attributes}
  */
 export function parseAttributeFields({ subject, cancel, expires, priority, bbox }) {
+  const degrees = bbox?.split(",").map((text) => (text.trim() ? Number(text) : NaN));
+  if (degrees && (degrees.length !== 4 || !degrees.every(Number.isFinite))) {
+    const detail = `the area "${bbox}" is not four numbers in degrees: west,south,east,north`;
+    throw new ApiError({ status: 400, code: "invalid_parameter", detail });
+  }
   return {
     subject: subject?.trim(),
     cancel: cancel ? true : undefined,
     expires: expires && new Date(expires).toISOString(),
     priority,
-    bbox: bbox?.split(",").map((text) => (text.trim() ? Number(text) : NaN)),
+    bbox: degrees,
   };
+}
+
+/**
+ * Returns the fields with which a text passes the same filters as its file.
+ * @param {Attributes} file
+ * @returns {Record<string, string>}
+ */
+export function formatSharedFields({ priority, bbox }) {
+  return { ...(priority && { priority }), ...(bbox && { bbox: String(bbox) }) };
 }
 
 /**

@@ -1,18 +1,28 @@
 // The publish form. A draft with a file and text becomes two messages: the file, then the text, which cites it.
-// Only the file then has the subject, because the text would replace it.
+// Only one of them has the subject, because the text would replace the file: the text of an image, or else the file.
 
 /** @import { Quote } from "./quote.js" */
-/** @import { Content, OutboxEntry, Receipt } from "./types.js" */
+/** @import { Attributes, Content, OutboxEntry, Receipt } from "./types.js" */
 
-import { ApiError, describeError, estimateNodeTime, hasErrorCode, sendRequest } from "./api.js";
+import {
+  ApiError,
+  describeError,
+  estimateNodeTime,
+  getJson,
+  hasErrorCode,
+  ignoreNotFound,
+  sendRequest,
+} from "./api.js";
 import {
   appendAttributes,
   fillAttributeFields,
+  formatSharedFields,
   initializeAttributeFields,
   parseAttributeFields,
 } from "./attributes.js";
+import { checkAcceptedFile, checkAttributes } from "./checks.js";
 import { MAX_EXPANDED_SIZE, MAX_PAYLOAD_SIZE, compressIfOversized, describeOversize } from "./compression.js";
-import { decodeBytes, encodeBase64, encodeText, getFileType } from "./content.js";
+import { decodeBytes, encodeBase64, encodeText, getFileType, getMediaType } from "./content.js";
 import { createButton, createElement, getElement, selectPanel, setText } from "./dom.js";
 import { draft, replaceIdempotencyKey, saveDraft } from "./draft.js";
 import { formatSize } from "./format.js";
@@ -119,12 +129,15 @@ async function publishDraft(followUpdate) {
   const quotes = [...draft.quotes];
   /** @type {Receipt[]} */
   const receipts = [];
-  const publishPart = async (/** @type {Content} */ part) => {
-    const content = { ...part, ...parseAttributeFields(draft.attributes ?? {}) };
+  /** @type {string[]} */
+  const warnings = [];
+  const publishPart = async (/** @type {Content} */ part, /** @type {Attributes} */ overrides = {}) => {
+    const content = { ...part, ...parseAttributeFields(draft.attributes ?? {}), ...overrides };
     const [links, timestamp] = [quotes.map(({ id }) => id), new Date().toISOString()];
     const receipt = await publishMessage(content, links);
     const entry = { ...content, ...receipt, links, timestamp };
     receipts.push(receipt);
+    warnings.push(...(receipt.warnings ?? []));
     followUpdate(entry);
     return entry;
   };
@@ -144,21 +157,33 @@ async function publishDraft(followUpdate) {
         detail: describeOversize("text", textContent.size),
       });
     }
+    const [stated, hasText] = [parseAttributeFields(draft.attributes ?? {}), text.trim() !== ""];
+    // An earlier attempt may have changed the state, and the retry must learn its outcome.
+    if (!isRetry) warnings.push(...(await checkAttributes(stated)));
     if (file) {
-      const quote = cacheQuote(await publishPart(file));
+      const isIllustration = hasText && getMediaType(file).startsWith("image/");
+      const entry = await publishPart(file, isIllustration ? { subject: undefined, cancel: undefined } : {});
+      const quote = cacheQuote(entry);
       quotes.push(quote);
-      delete draft.attributes?.subject;
-      delete draft.attributes?.cancel;
-      editDraft({ file: undefined, quotes: [...draft.quotes, quote] });
+      if (!isIllustration) for (const name of ["subject", "cancel"]) delete draft.attributes?.[name];
+      editDraft({ file: undefined, quotes: [...draft.quotes, quote], acceptedFileId: entry.id });
     }
-    if (text.trim() || !file) await publishPart(textContent);
+    if (quotes.some(({ id }) => id === draft.acceptedFileId)) {
+      /** @type {OutboxEntry | undefined} */
+      const accepted = await getJson(`v1/outbox/${draft.acceptedFileId}`).catch(hasText ? ignoreNotFound : () => {});
+      if (accepted) {
+        warnings.push(...checkAcceptedFile(accepted, stated));
+        draft.attributes = { ...formatSharedFields(accepted), ...draft.attributes };
+      }
+      delete draft.acceptedFileId;
+    }
+    if (hasText || !file) await publishPart(textContent);
     draft.attributes = {};
     textInput.value = draft.text = "";
     draft.quotes = draft.quotes.filter((quote) => !quotes.includes(quote));
     result = receipts.every(({ state }) => state === "saved")
       ? ["Saved. Every member will receive it.", "success"]
       : ["Added to the outbox below, which shows its progress.", "warning"];
-    const warnings = receipts.flatMap(({ warnings }) => warnings ?? []);
     if (warnings.length > 0) result = [`${result[0]} Note: ${warnings.join("; ")}.`, "warning"];
   } catch (error) {
     const prefix = receipts.length > 0 ? "The file is in the outbox, but your text is still here. " : "";

@@ -4,14 +4,16 @@
 
 import { parseRootName } from "./markup.js";
 
+export const CAP_MEDIA_TYPE = "application/cap+xml";
+export const GEOJSON_MEDIA_TYPE = "application/geo+json";
 /** Only these extensions are given to downloads, so that a sender cannot choose an executable one. */
 const MEDIA_TYPES_BY_EXTENSION = new Map(
   Object.entries({
     avif: "image/avif",
-    cap: "application/cap+xml",
+    cap: CAP_MEDIA_TYPE,
     csv: "text/csv",
     docx: "application/vnd.openxmlformats-officedocument.wordprocessingml.document",
-    geojson: "application/geo+json",
+    geojson: GEOJSON_MEDIA_TYPE,
     gif: "image/gif",
     gml: "application/gml+xml",
     gpkg: "application/geopackage+sqlite3",
@@ -60,7 +62,7 @@ export function getFileType(file, payload) {
   const content_type = MEDIA_TYPES_BY_EXTENSION.get(extension) ?? (file.type || "application/octet-stream");
   const text = decodeText({ content_type, size: file.size, payload })?.trimStart();
   const root = text?.startsWith("<") ? parseRootName(text) : undefined;
-  return root?.localName === "alert" && CAP_NAMESPACE.test(root.namespace) ? "application/cap+xml" : content_type;
+  return root?.localName === "alert" && CAP_NAMESPACE.test(root.namespace) ? CAP_MEDIA_TYPE : content_type;
 }
 
 /** @param {Content} content */

@@ -2,14 +2,15 @@
 
 /** @import { Delivery, Feature, FeatureCollection } from "./types.js" */
 
+import { sortAlertBlocks } from "./alert.js";
 import { ApiError, getJson, sleep } from "./api.js";
-import { getMediaType } from "./content.js";
+import { CAP_MEDIA_TYPE, GEOJSON_MEDIA_TYPE, getMediaType } from "./content.js";
 import { createBadge, createButton, createElement } from "./dom.js";
 import { formatCount } from "./format.js";
-import { renderMap } from "./map.js";
+import { renderLayers } from "./map.js";
 import { renderPayload } from "./payload.js";
+import { UNCUT_EDGE_TEXT, collectShapes, hasUncutEdge } from "./shapes.js";
 
-const CAP_MEDIA_TYPE = "application/cap+xml";
 const RETRY_DELAY_MS = 2000;
 /** These bound the size of a row. The source has the rest. */
 const MAX_ITEM_COUNT = 20;
@@ -21,7 +22,7 @@ const MAX_TEXT_LENGTH = 4000;
  */
 export function renderContent(delivery) {
   const mediaType = getMediaType(delivery);
-  if (![CAP_MEDIA_TYPE, "application/geo+json"].includes(mediaType)) return renderPayload(delivery);
+  if (![CAP_MEDIA_TYPE, GEOJSON_MEDIA_TYPE].includes(mediaType)) return renderPayload(delivery);
   const view = createElement("div", { className: "document muted" }, "Loading…");
   const sourceButton = createButton("Show the source", () => sourceButton.replaceWith(renderPayload(delivery)));
   const container = createElement("div", {}, view, sourceButton);
@@ -50,30 +51,20 @@ export function renderContent(delivery) {
  * @param {FeatureCollection} collection
  * @param {string} mediaType
  */
-function renderFeatures({ features, bbox }, mediaType) {
+function renderFeatures({ features }, mediaType) {
   const isAlert = mediaType === CAP_MEDIA_TYPE;
-  const items = isAlert ? sortByLanguage(features) : features;
+  const items = isAlert ? Object.values(sortAlertBlocks(features)).flat() : features;
+  const shapes = collectShapes(features.flatMap(({ geometry }) => geometry ?? []));
   const omittedCount = items.length - MAX_ITEM_COUNT;
   const text = createElement(
     "div",
     { className: "document-text", tabIndex: 0, role: "group", ariaLabel: isAlert ? "Alert" : "Features" },
     ...(isAlert ? [] : renderText(`Map with ${formatCount(features.length, "feature")}`, "headline")),
+    ...renderText(hasUncutEdge(shapes) ? UNCUT_EDGE_TEXT : "", "warning"),
     ...items.slice(0, MAX_ITEM_COUNT).flatMap(isAlert ? renderAlertInfo : renderProperties),
     ...renderText(omittedCount > 0 ? `The source has ${omittedCount} more.` : "", "muted"),
   );
-  const geometries = features.flatMap(({ geometry }) => geometry ?? []);
-  return createElement("div", { className: "document" }, text, renderMap(geometries, bbox) ?? "");
-}
-
-/**
- * Puts the `<info>` blocks in the browser's language first.
- * @param {Feature[]} features
- */
-function sortByLanguage(features) {
-  const parseLanguage = (/** @type {unknown} */ tag) => String(tag).split("-")[0]?.toLowerCase();
-  const isForeign = (/** @type {Feature} */ { properties }) =>
-    Number(parseLanguage(properties?.language ?? "en") !== parseLanguage(navigator.language));
-  return features.toSorted((left, right) => isForeign(left) - isForeign(right));
+  return createElement("div", { className: "document" }, text, renderLayers([{ shapes }]) ?? "");
 }
 
 /** @param {Feature} feature */

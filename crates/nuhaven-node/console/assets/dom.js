@@ -62,6 +62,24 @@ export function createBadge(label, severity) {
 }
 
 /**
+ * Shows that a row is not current, or removes the mark if `text` is empty. The mark does not change the row's height.
+ * @param {Element} row
+ * @param {string} text
+ */
+export function setRowMark(row, text) {
+  const mark = row.querySelector(".mark");
+  if ((mark?.textContent ?? "") === text) return;
+  mark?.remove();
+  if (text) row.prepend(createElement("span", { className: "badge warning mark" }, text));
+}
+
+/** @param {Element} element */
+export function isInViewport(element) {
+  const { top, bottom } = element.getBoundingClientRect();
+  return !document.hidden && bottom > 0 && top < innerHeight && element.checkVisibility({ visibilityProperty: true });
+}
+
+/**
  * Like `replaceChildren`, but the children that remain keep their focus, selection and scroll offset.
  * @param {Element} parent
  * @param {Element[]} children

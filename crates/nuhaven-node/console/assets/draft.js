@@ -7,6 +7,7 @@
  * @property {string} text
  * @property {Content & { name: string }} [file]
  * @property {Record<string, string>} [attributes] The nonempty attribute fields, by name.
+ * @property {string} [acceptedFileId] The cited file whose attributes the text has yet to take.
  * @property {Quote[]} quotes The cited messages.
  * @property {string} idempotencyKey Changes when the node confirms a message with this key, or on the user's request.
  * @property {boolean} isOutcomeUnknown Whether a request with this key may have published a message.

@@ -2,6 +2,7 @@
 
 import { ApiError, TOKEN_STORAGE_KEY, getJson } from "./api.js";
 import { initializeComposer } from "./composer.js";
+import { runCurrencyMonitor } from "./currency.js";
 import { getElement, selectPanel, setText } from "./dom.js";
 import { draft } from "./draft.js";
 import { Feed } from "./feed.js";
@@ -20,8 +21,6 @@ let feed;
 let thread;
 /** @type {StateView | undefined} */
 let stateView;
-/** The URL fragment of the view of the current state, if the open thread was opened from there. */
-let stateFragment = "";
 /** @type {Element | null} Had the focus when the thread opened. */
 let threadOpener = null;
 /** @type {string[]} */
@@ -31,14 +30,15 @@ function parseFragment() {
   return new URLSearchParams(location.hash.slice(1));
 }
 
-/** A thread or the current state covers the feed, which keeps its filter and scroll offset. */
+/** A thread covers the current state, and both cover the feed. A covered view keeps its filter and scroll offset. */
 function renderRoute() {
   const parameters = parseFragment();
   const [id, filter] = [parameters.get("message"), parseFilter(parameters)];
   const [hadThread, hadState] = [thread !== undefined, stateView !== undefined];
-  stateView?.stopPolling();
-  stateView = !id && parameters.get("view") === "state" ? new StateView(parameters) : undefined;
-  if (!id) stateFragment = stateView ? location.hash : "";
+  if (!id && stateView?.fragment !== location.hash) {
+    stateView?.stopPolling();
+    stateView = parameters.get("view") === "state" ? new StateView(location.hash) : undefined;
+  }
   getElement("state-view", HTMLElement).hidden = !stateView;
   if (!hadThread) threadOpener = document.activeElement;
   thread?.stopPolling();
@@ -49,12 +49,13 @@ function renderRoute() {
     feed = new Feed(stateView ? new URLSearchParams() : filter);
   }
   renderFilter(feed.filter);
-  getElement("close-thread", HTMLAnchorElement).href = stateFragment || `#${feed.filter}`;
+  getElement("close-thread", HTMLAnchorElement).href = stateView?.fragment ?? `#${feed.filter}`;
   getElement("close-state", HTMLAnchorElement).href = `#${feed.filter}`;
   selectPanel("updates");
   if (thread) focusElement(getElement("close-thread", HTMLAnchorElement));
   else if (stateView) {
-    if (!hadState) focusElement(getElement("close-state", HTMLAnchorElement));
+    const isReturn = hadThread && getElement("state-view", HTMLElement).contains(threadOpener);
+    if (hadThread || !hadState) focusElement(isReturn ? threadOpener : getElement("close-state", HTMLAnchorElement));
   } else if (hadThread || hadState) {
     const feedView = getElement("feed-view", HTMLElement);
     focusElement(feedView.contains(threadOpener) ? threadOpener : feedView);
@@ -158,4 +159,4 @@ else {
   getElement("read-only", HTMLElement).hidden = false;
 }
 renderRoute();
-await Promise.all([runHealthMonitor(), runOutboxMonitor()]);
+await Promise.all([runHealthMonitor(), runOutboxMonitor(), runCurrencyMonitor()]);

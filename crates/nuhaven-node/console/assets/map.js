@@ -1,56 +1,35 @@
 // Draws GeoJSON geometries that the node has validated. There is no base map, so the page loads nothing.
 
-/** @import { Geometry, Position } from "./types.js" */
-/** @typedef {{ geometries: Geometry[], className?: string, link?: { href: string, title: string } }} Layer */
-/** @typedef {{ points: Position[], lines: Position[][], polygons: Position[][][] }} Shapes */
+/** @import { Shape } from "./shapes.js" */
+/** @import { Box, Position } from "./types.js" */
+/** @typedef {{ shapes: Shape[], className?: string, link?: { href: string, title: string } }} Layer */
 
 import { createElement } from "./dom.js";
+import { encloseShapes, listOffsets } from "./shapes.js";
 
 const [WIDTH, HEIGHT, MARGIN] = [300, 200, 18];
 const KILOMETERS_PER_DEGREE = 111.2;
 /** The height of the map around a single point. */
 const MIN_SPAN_DEGREES = 0.002;
 
-/**
- * Returns undefined if the geometries are empty. Each kind of shape is one element, however many there are.
- * @param {Geometry[]} geometries
- * @param {number[]} [bbox] West, south, east and north, which decides on which side of the antimeridian shapes are.
- */
-export function renderMap(geometries, bbox) {
-  return renderLayers([{ geometries }], bbox);
-}
+/** @type {WeakMap<Layer, { view: string, group: Element }>} A layer is drawn again only for another view. */
+const drawnLayers = new WeakMap();
 
 /**
- * Like `renderMap`, with later layers on top.
+ * Draws later layers on top. Returns undefined if they have no shapes.
  * @param {Layer[]} layers
- * @param {number[]} [bbox]
- * @param {Position[]} [frame] The map fits these instead of the shapes.
+ * @param {Box} [area] The map fits this instead of the shapes, so that no distant or huge shape sets the scale.
  */
-export function renderLayers(layers, bbox, frame) {
-  const shapeLayers = layers.flatMap((layer) => {
-    /** @type {Shapes} */
-    const shapes = { points: [], lines: [], polygons: [] };
-    for (const geometry of layer.geometries) addShapes(geometry, shapes);
-    const positions = [shapes.points, ...shapes.lines, ...shapes.polygons.flat()].flat();
-    return positions.length > 0 ? [{ ...layer, shapes, positions }] : [];
-  });
+export function renderLayers(layers, area) {
+  const shapeLayers = layers.filter(({ shapes }) => shapes.length > 0);
   if (shapeLayers.length === 0) return undefined;
-  const fitted = frame ?? shapeLayers.flatMap(({ positions }) => positions);
-  const { project, center, kilometersPerUnit } = createProjection(fitted, bbox);
-  const formatPath = (/** @type {Position[]} */ path) => (path.length > 0 ? `M${path.map(project).join("L")}` : "");
-  // With outer rings and holes in opposite directions, overlapping polygons stay filled.
-  const formatRing = (/** @type {Position[]} */ ring, /** @type {number} */ index) =>
-    formatPath(isClockwise(ring) === (index === 0) ? ring : ring.toReversed());
-  const groups = shapeLayers.map(({ shapes, className = "", link }) => {
-    const paths = Object.entries({
-      polygons: shapes.polygons.flatMap((rings) => rings.map(formatRing)),
-      lines: shapes.lines.map(formatPath),
-      points: shapes.points.map((point) => `M${project(point)}h0`),
-    }).map(([kind, parts]) => createSvgElement("path", { class: kind, d: parts.join("") }));
-    if (!link) return createSvgElement("g", { class: className }, ...paths);
-    // A list has the same links for the keyboard.
-    const attributes = { class: className, href: link.href, tabindex: -1 };
-    return createSvgElement("a", attributes, createSvgElement("title", {}, link.title), ...paths);
+  const projection = createProjection(area ?? encloseShapes(shapeLayers.flatMap(({ shapes }) => shapes)));
+  const [{ center, kilometersPerUnit }, view] = [projection, String([projection.center, projection.kilometersPerUnit])];
+  const groups = shapeLayers.map((layer) => {
+    const drawn = drawnLayers.get(layer);
+    const group = drawn?.view === view ? drawn.group : renderLayer(layer, projection);
+    drawnLayers.set(layer, { view, group });
+    return group;
   });
   const scaleKilometers = 10 ** Math.floor(Math.log10((kilometersPerUnit * WIDTH) / 2));
   const scaleLabel = scaleKilometers < 1 ? `${Math.round(scaleKilometers * 1000)} m` : `${scaleKilometers} km`;
@@ -71,46 +50,51 @@ export function renderLayers(layers, bbox, frame) {
 }
 
 /**
- * @param {Geometry} geometry
- * @param {Shapes} shapes
+ * Each kind of shape is one element, however many there are.
+ * @param {Layer} layer
+ * @param {ReturnType<typeof createProjection>} projection
  */
-function addShapes(geometry, shapes) {
-  if (geometry.type === "Point") shapes.points.push(geometry.coordinates);
-  if (geometry.type === "MultiPoint") geometry.coordinates.forEach((point) => shapes.points.push(point));
-  if (geometry.type === "LineString") shapes.lines.push(geometry.coordinates);
-  if (geometry.type === "MultiLineString") geometry.coordinates.forEach((line) => shapes.lines.push(line));
-  if (geometry.type === "Polygon") shapes.polygons.push(geometry.coordinates);
-  if (geometry.type === "MultiPolygon") geometry.coordinates.forEach((rings) => shapes.polygons.push(rings));
-  if (geometry.type === "GeometryCollection") geometry.geometries.forEach((member) => addShapes(member, shapes));
+function renderLayer({ shapes, className = "", link }, { project, visibleArea }) {
+  const parts = { polygons: "", lines: "", points: "" };
+  for (const { kind, paths, box } of shapes) {
+    for (const offset of listOffsets(box, visibleArea)) {
+      for (const [index, path] of paths.entries()) {
+        // With outer rings and holes in opposite directions, overlapping polygons stay filled.
+        const directed = kind === "polygons" && isClockwise(path) !== (index === 0) ? path.toReversed() : path;
+        const points = directed.map((position) => project(position, offset));
+        const distinct = points.filter((point, pointIndex) => point !== points[pointIndex - 1]);
+        if (distinct.length > 0) parts[kind] += `M${distinct.join("L")}${distinct.length === 1 ? "h0" : ""}`;
+      }
+    }
+  }
+  const paths = Object.entries(parts).map(([kind, d]) => createSvgElement("path", { class: kind, d }));
+  if (!link) return createSvgElement("g", { class: className }, ...paths);
+  // A list has the same links for the keyboard.
+  const attributes = { class: className, href: link.href, tabindex: -1 };
+  return createSvgElement("a", attributes, createSvgElement("title", {}, link.title), ...paths);
 }
 
 /**
- * An equirectangular projection that fits `positions`, and is true to scale at their center.
- * @param {Position[]} positions
- * @param {number[]} [bbox]
+ * An equirectangular projection that fits a box, and is true to scale at its center.
+ * @param {Box} box
  */
-function createProjection(positions, [boxWest = 0, , boxEast = 0] = []) {
-  const middle = (boxWest + boxEast) / 2 + 180;
-  const unwrap = (/** @type {number} */ longitude) =>
-    boxWest > boxEast ? longitude + 360 * Math.round((middle - longitude) / 360) : longitude;
-  let [west, south, east, north] = [Infinity, Infinity, -Infinity, -Infinity];
-  for (const [longitude, latitude] of positions) {
-    [west, east] = [Math.min(west, unwrap(longitude)), Math.max(east, unwrap(longitude))];
-    [south, north] = [Math.min(south, latitude), Math.max(north, latitude)];
-  }
+function createProjection([west, south, east, north]) {
   const [centerLongitude, centerLatitude] = [(west + east) / 2, (south + north) / 2];
   const cosine = Math.cos((centerLatitude * Math.PI) / 180);
   const degreesPerUnit = Math.max(
     ((east - west) * cosine) / (WIDTH - 2 * MARGIN),
     Math.max(north - south, MIN_SPAN_DEGREES) / (HEIGHT - 2 * MARGIN),
   );
-  const project = (/** @type {Position} */ [longitude, latitude]) => {
-    const x = WIDTH / 2 + ((unwrap(longitude) - centerLongitude) * cosine) / degreesPerUnit;
-    return `${x.toFixed(1)},${(HEIGHT / 2 - (latitude - centerLatitude) / degreesPerUnit).toFixed(1)}`;
+  const project = (/** @type {Position} */ position, /** @type {number} */ longitudeOffset) => {
+    const x = WIDTH / 2 + ((position[0] + longitudeOffset - centerLongitude) * cosine) / degreesPerUnit;
+    return `${x.toFixed(1)},${(HEIGHT / 2 - (position[1] - centerLatitude) / degreesPerUnit).toFixed(1)}`;
   };
   /** @type {Position} */
   const center = [centerLongitude - 360 * Math.round(centerLongitude / 360), centerLatitude];
-  return { project, center, kilometersPerUnit: degreesPerUnit * KILOMETERS_PER_DEGREE };
+  // The element can be wider than its view box, so a shape is drawn wherever it is within half a turn of the center.
+  /** @type {Box} */
+  const visibleArea = [centerLongitude - 180, -Infinity, centerLongitude + 180, Infinity];
+  return { project, center, visibleArea, kilometersPerUnit: degreesPerUnit * KILOMETERS_PER_DEGREE };
 }
 
 /** @param {Position[]} ring */

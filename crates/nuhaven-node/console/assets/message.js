@@ -5,6 +5,7 @@
 import { renderAttributes } from "./attributes.js";
 import { createReplyButton } from "./composer.js";
 import { getMediaType } from "./content.js";
+import { observeCurrency } from "./currency.js";
 import { renderContent } from "./document.js";
 import { createBadge, createButton, createElement } from "./dom.js";
 import { abbreviateId, formatCount, formatDuration, formatTime } from "./format.js";
@@ -55,7 +56,7 @@ export function renderMessage(delivery, maxQuoteCount) {
       `${getMediaType(delivery)} · ${abbreviateId(id)}`,
     ),
   );
-  return createElement(
+  const article = createElement(
     "article",
     {},
     heading,
@@ -65,6 +66,8 @@ export function renderMessage(delivery, maxQuoteCount) {
     renderContent(delivery),
     footer,
   );
+  observeCurrency(article, delivery);
+  return article;
 }
 
 /** @param {Gap} gap */

@@ -21,6 +21,9 @@ export interface Content extends Attributes {
 /** The longitude, the latitude, and possibly more. */
 export type Position = [number, number];
 
+/** West, south, east and north. Across the antimeridian, the longitudes continue beyond 180°. */
+export type Box = [number, number, number, number];
+
 export type Geometry =
   | { type: "Point"; coordinates: Position }
   | { type: "MultiPoint" | "LineString"; coordinates: Position[] }
@@ -34,7 +37,6 @@ export interface Feature {
 }
 
 export interface FeatureCollection {
-  bbox?: number[];
   features: Feature[];
 }
 
@@ -59,6 +61,7 @@ export interface Delivery extends Content, LastSeen {
   delivered_at: string;
   timestamp: string;
   late?: boolean;
+  leaves_filter?: boolean;
   duplicate_of?: string;
   possible_duplicate?: boolean;
   unverified_links?: string[];

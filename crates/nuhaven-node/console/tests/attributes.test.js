@@ -38,7 +38,9 @@ testPage("publishes a large file compressed, with the attributes that survive a 
   await page.locator("#file").setInputFiles({ name: "beds.csv", mimeType: "text/csv", buffer });
   await getButton(page, /Remove beds.csv .* compressed/).waitFor();
   await page.locator("#publish").click();
-  await page.locator("#publish-result", { hasText: /Not published: bbox/ }).waitFor();
+  await page
+    .locator("#publish-result", { hasText: /Not published: the area "150, -34, , -33" is not four numbers/ })
+    .waitFor();
   await page.locator("#attributes [name=bbox]").fill("150, -34, 151.5, -33");
   await page.reload();
   await page.locator("#state", { hasText: "Ready" }).waitFor();

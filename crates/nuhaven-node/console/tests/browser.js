@@ -62,6 +62,18 @@ export async function openConsole(page, node = localNode, token = node.token) {
 }
 
 /**
+ * Opens the current state, and returns its rows once they have their content.
+ * @param {Page} page
+ * @param {string} filter
+ */
+export async function openState(page, filter) {
+  await page.goto("about:blank");
+  await page.goto(`${localNode.api}/#view=state&${filter}`);
+  await page.locator("#state-summary", { hasText: "current update" }).waitFor();
+  return page.locator("#state-entries > li");
+}
+
+/**
  * @param {Page | Locator} scope
  * @param {string | RegExp} name
  */

@@ -6,20 +6,11 @@ import { ALERT, MAP } from "./samples.js";
 
 const HOSTILE_MARKUP = `<img src=x onerror="throw 1">`;
 
-/**
- * @param {string} query
- * @param {string} body
- */
-function publishUpdate(query, body, contentType = "text/plain") {
-  const options = { method: "POST", body, headers: { "Content-Type": contentType } };
-  return localNode.fetchText(`/v1/messages?timeout_ms=60000&derive=true&${query}`, options);
-}
-
 testPage("shows the current updates of an area on a map and in a list, and follows their changes", async (page) => {
-  await publishUpdate("subject=road/9&bbox=8.5,47.35,8.52,47.36", "Route 9 is open");
-  await publishUpdate("subject=road/9&bbox=8.5,47.35,8.52,47.36", `Route 9 is closed ${HOSTILE_MARKUP}`);
-  await publishUpdate("expires=2100-01-01T00:00:00Z", ALERT, "application/cap+xml");
-  await publishUpdate("subject=fire/7", MAP, "application/geo+json");
+  await localNode.publishUpdate("subject=road/9&bbox=8.5,47.35,8.52,47.36", "Route 9 is open");
+  await localNode.publishUpdate("subject=road/9&bbox=8.5,47.35,8.52,47.36", `Route 9 is closed ${HOSTILE_MARKUP}`);
+  await localNode.publishUpdate("expires=2100-01-01T00:00:00Z", ALERT, "application/cap+xml");
+  await localNode.publishUpdate("subject=fire/7", MAP, "application/geo+json");
   await page.getByRole("link", { name: "Current state" }).click();
   const [rows, shapes] = [page.locator("#state-entries > li"), page.locator("#state-map a")];
   await page.getByText("3 current updates").waitFor();
@@ -47,7 +38,7 @@ testPage("shows the current updates of an area on a map and in a list, and follo
   await page.locator("#close-thread").click();
   await page.getByText("2 current updates").waitFor();
 
-  await publishUpdate("subject=road/9&cancel=true", "Route 9 is open");
+  await localNode.publishUpdate("subject=road/9&cancel=true", "Route 9 is open");
   await page.getByText("1 current update,").waitFor();
   assert.equal(await shapes.count(), 1);
 

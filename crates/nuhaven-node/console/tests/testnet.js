@@ -8,7 +8,7 @@ import { execFile, spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { basename, dirname, join } from "node:path";
@@ -101,6 +101,21 @@ export class NodeProcess {
     await runScenario().finally(() => this.#child?.kill("SIGCONT"));
   }
 
+  /**
+   * Applies a roster that revokes the member of `node`.
+   * @param {NodeProcess} node
+   */
+  async revokeMember({ name }) {
+    const [rosterFile, keyFile] = [
+      join(temporaryDirectory, "revoked.bin"),
+      join(this.directory, "../testnet-authority.key"),
+    ];
+    copyFileSync(join(this.directory, "../roster.bin"), rosterFile);
+    await runCommand(BINARY, ["roster", "revoke", rosterFile, `--name=${name}`]);
+    await runCommand(BINARY, ["roster", "sign", rosterFile, `--key=${keyFile}`]);
+    await runCommand(BINARY, ["roster", "apply", rosterFile, `--config=${this.configFile}`]);
+  }
+
   deleteData() {
     rmSync(join(this.directory, "data"), { recursive: true });
   }
@@ -137,6 +152,17 @@ export class NodeProcess {
     const query = new URLSearchParams([["timeout_ms", String(timeoutMs)], ...links.map((id) => ["link", id])]);
     const options = { method: "POST", body, headers: { "Content-Type": contentType } };
     return JSON.parse(await this.fetchText(`/v1/messages?${query}`, options)).id;
+  }
+
+  /**
+   * Returns the id of a saved update.
+   * @param {string} query Its attributes.
+   * @param {BodyInit} body
+   * @returns {Promise<string>}
+   */
+  async publishUpdate(query, body, contentType = "text/plain") {
+    const options = { method: "POST", body, headers: { "Content-Type": contentType } };
+    return JSON.parse(await this.fetchText(`/v1/messages?timeout_ms=${TIMEOUT_MS}&derive=true&${query}`, options)).id;
   }
 
   /**
