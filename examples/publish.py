@@ -5,5 +5,5 @@ import sys
 
 from nuhaven import Client
 
-for receipt in Client(sys.argv[1]).publish_batch(sys.stdin.read().splitlines()):
+for receipt in Client(sys.argv[1]).publish_batch(line.removesuffix("\n") for line in sys.stdin):
     print(receipt.id, receipt.state)

@@ -40,9 +40,16 @@ It found no loss or wrong order in the new rules, but four faults of progress:
 60,000 seeds then passed, and CI runs 3,000. `tally/tests.rs` has the times, late records and carriers, and `end_to_end/confirmations.rs` the fields, 410, the start and restarts with real nodes.
 The model replaces the earlier seeded test of the tally and the test of an honest gap; it covers their liars and their assertions.
 
+## What the fix broke
+
+A tester of the fix found two regressions (model-labelled).
+
+- Two honest nodes differed in `unverified_links`, and a liar that repeated an old record held that reply for good, because it counted as a node with a backlog. The wait for equal notes is now 2 s, and a repeat shows no backlog.
+- An honest node that restarted was said to omit the records that were decided meanwhile, for which its new stream never asks. That warning now says that it was disconnected, so a reconnection still suppresses none.
+
 ## What is left
 
-- If fewer than `K` honest nodes have a record, a liar can delay that sender by trickling old records. A warning does not name it. Nothing tells it from a slow honest node.
-- While fewer than `K` honest nodes answer for 10 s, a liar can turn a record into an explicit gap, or a link into an unverified one.
+- If fewer than `K` honest nodes have a record, a liar can delay that sender by trickling old records that it has not sent yet. A warning names it. Nothing tells it from a slow honest node.
+- While fewer than `K` honest nodes answer, a liar can turn a link into an unverified one after 2 s, and a record into an explicit gap after 10 s.
 - A liar can still swap two records whose dependency passes only through records that the filter skips.
 - A client whose clock is behind by more than the age of a backlog prints the gap after 10 s.

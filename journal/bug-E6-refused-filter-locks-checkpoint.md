@@ -6,4 +6,6 @@
 
 **Fix.** They call `check_filter`. A checkpoint gets its filter with the first stream that a node accepts, or with `--confirmations` before its first confirmed advance, because a liar accepts any filter.
 
+The first version also dropped the filter of `--last N`, whose start passes other records. An existing test caught that.
+
 **Test.** `test_filter_that_the_node_refuses_is_not_stored`.

@@ -56,4 +56,4 @@ A marked entry also covers the updates that precede it through `prev`. Entries o
 | Has not yet delivered the marked incarnation | It waits, and heartbeats report that as lag. After 20 s in which the node is `ready` without lag, it ends with 410. |
 | Has a gap at the start of that incarnation, or of a preceding one | It answers 410. |
 
-With `accept_gap=true`, such a mark covers all of the sender's earlier incarnations instead. It always covers what the node has pruned or skipped of them.
+With `accept_gap=true`, the first kind of mark covers no retained record, and is [replaced](bug-E4-subscriber-after-restore.md). The second covers all of the sender's earlier incarnations. Both cover what the node has pruned of them.

@@ -56,12 +56,12 @@ These are the rules since [E2 and E3](bug-E2-E3-confirmations.md), which also re
 | A node | What `subscribe` does |
 |---|---|
 | Alters a record, or has over 2^20 gaps and checkpoint entries that others lack | Warns, and stops reading that node. It fails once fewer than `K` are left |
-| Omits a record | Warns 10 s after the others have sent it, whatever the node says |
+| Omits a record | Warns 10 s after the others have sent it, whatever the node says. If it has reconnected since, the warning says that instead |
 | Answers 410 | Asks it for gaps instead, and goes on reading it |
 | Sends a record or gap that `K` others pass without it | Prints nothing. If they have only moved on to a later incarnation, it is kept, and printed as `late` should `K` send it |
 | Has a gap where no `K` agree | Prints a gap once `K` nodes have got there and the rest cannot change that. A node no longer counts after 10 s, unless it has sent a record in the last 10 to 20 s that was signed before the dispute began |
 | Disagrees without a gap, and neither side has `K` | Fails before that record once every node has answered, and names both sides |
-| Disagrees on `unverified_links`, `late`, `duplicate_of` or `possible_duplicate` | Waits for `K` equal copies, with the same timeout. Then a link is unverified and a duplicate possible if any node says so, and the other two fields are dropped |
+| Disagrees on `unverified_links`, `late`, `duplicate_of` or `possible_duplicate` | Waits up to 2 s for `K` equal copies. Then a link is unverified and a duplicate possible if any node says so, and the other two fields are dropped |
 | Is 262,144 records ahead | Is not read for up to 5 s. Then only the records that others have sent count, and its stream starts over later |
 
 The checkpoint gets no `ancestors` marks.

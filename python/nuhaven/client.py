@@ -4,6 +4,7 @@ import contextlib
 import logging
 import os
 import re
+import time
 from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -13,12 +14,15 @@ import msgspec
 
 from . import _native
 from .documents import NO_FILTER, Delivery, DeliveryReceipts, Filter, Receipt, Record, Status, Update
-from .errors import PublishError
+from .errors import NodeError, PublishError
 
 FilePath = str | os.PathLike[str]
 TEXT_TYPE = "text/plain; charset=utf-8"
 OTHER_CHARSET = re.compile(r"""\s*;\s*charset=(?!"?utf-?8\b)[^;]*""", re.IGNORECASE)
 OTHER_XML_ENCODING = re.compile(r"""<\?xml[^>]*\sencoding\s*=\s*["'](?!utf-?8["'])""", re.IGNORECASE)
+RECOVERY_TIMEOUT_SECONDS = 10
+RECOVERY_POLL_SECONDS = 0.25
+MAX_LAG_MS = 5000
 LOGGER = logging.getLogger("nuhaven")
 
 
@@ -118,8 +122,19 @@ class Client:
             if warning is not None:
                 LOGGER.warning("%s", warning)
 
-    def list_history(self, filter: Filter = NO_FILTER, *, limit: int = 20) -> list[Record]:
-        """Return the newest `limit` records that match `filter`, oldest first."""
+    def list_history(self, filter: Filter = NO_FILTER, *, limit: int = 20, provisional: bool = False) -> list[Record]:
+        """Return the newest `limit` records that match `filter`, oldest first.
+
+        Unless `provisional`, it waits 10 s for a node that is recovering, and then raises NodeError with that code.
+        """
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        while (status := self.get_status()).state == "recovering" and not provisional:
+            if time.monotonic() >= deadline:
+                message = "the node is recovering, so its log may lack records; retry, or pass provisional=True"
+                raise NodeError(message, "recovering", is_transient=True)
+            time.sleep(RECOVERY_POLL_SECONDS)
+        if status.state != "ready" or status.lag_ms > MAX_LAG_MS:
+            LOGGER.warning("the node's log may be incomplete (state %s, lag %d ms)", status.state, status.lag_ms)
         records = self._get_native().list_history(msgspec.json.encode(filter), limit)
         return msgspec.json.decode(records, type=list[Record], strict=False)
 

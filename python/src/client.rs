@@ -70,7 +70,7 @@ impl Client {
         block_on(python, async {
             let delivery = self.http.get_message(id).await.map_err(convert_error)?;
             self.verify_delivery(&delivery).await.map_err(convert_verify_error)?;
-            if self.is_verifying() && !delivery.id.eq_ignore_ascii_case(id) {
+            if self.is_verifying() && !delivery.has_id(id) {
                 return Err(convert_verify_error(VerifyError::FieldMismatch("id")));
             }
             Ok(encode_json(&delivery))

@@ -92,6 +92,11 @@ class Node:
     def count_unsaved(self) -> int:
         return int(json.loads(self.run_client("status", "--json"))["buffers"]["outbox_messages"])
 
+    def is_answering(self) -> bool:
+        with contextlib.suppress(nuhaven.NodeError):
+            return bool(self.client.get_status())
+        return False
+
     def is_ready(self) -> bool:
         try:
             return self.client.get_status().state == "ready"

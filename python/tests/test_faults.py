@@ -5,7 +5,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from local_federation import TIMEOUT_SECONDS, add_member, start_federation, wait_until
-from nuhaven import Delivery, PublishError, Subscription, Update
+from nuhaven import Delivery, NodeError, PublishError, Subscription, Update
 
 # More than one request holds.
 UPDATE_COUNT = 9000
@@ -71,8 +71,23 @@ class FaultTest(unittest.TestCase):
             error = publishing.exception()
             assert isinstance(error, PublishError), error
             self.assertTrue(error.is_outcome_unknown and all(update.first_attempt for update in error.remaining))
+            with self.assertRaises(PublishError) as raised:
+                node.client.publish_batch(error.remaining, timeout=0.1)
+            self.assertTrue(raised.exception.is_outcome_unknown)
 
             node.start_process()
             other_node.start_process()
             receipts = node.client.publish_batch([*error.remaining, "c"], timeout=TIMEOUT_SECONDS)
             self.assertEqual(node.client.list_history(), [node.client.get_message(receipt.id) for receipt in receipts])
+
+    def test_history_of_a_wiped_node_is_not_silently_empty(self) -> None:
+        with start_federation(2) as (node, other_node):
+            other_node.client.publish("Route 9 is closed", timeout=TIMEOUT_SECONDS)
+            node.kill_process()
+            other_node.kill_process()
+            node.remove_data()
+            node.start_process()
+            wait_until("the node answers", node.is_answering)
+            self.assertRaisesRegex(NodeError, "is recovering", node.client.list_history)
+            with self.assertLogs("nuhaven"):
+                self.assertEqual(node.client.list_history(provisional=True), [])

@@ -148,6 +148,10 @@ class SubscriptionTest(unittest.TestCase):
         with self.open_subscription(0) as subscription:
             self.assertEqual(read_texts(subscription, 1), ["a"])
 
+    def test_message_is_verified_by_its_outbox_id(self) -> None:
+        receipt = self.nodes[0].client.publish("by outbox id", timeout=60)
+        self.assertEqual(self.nodes[0].client.get_message(receipt.outbox_id).id, receipt.id)
+
     def run_example_subscriber(self, seq: int | None) -> str:
         """Interrupt the example once its checkpoint has `seq`, and return its output."""
         node, directory = self.nodes[0], self.checkpoint_file.parent
@@ -172,7 +176,7 @@ class SubscriptionTest(unittest.TestCase):
         self.checkpoint_file.write_text(node.client.get_checkpoint())
         environment = os.environ | {"NUHAVEN_TOKEN": node.token_file.read_text()}
         command = [sys.executable, str(REPOSITORY / "examples/publish.py"), node.url]
-        for text in ["closed\x1b", "open"]:
+        for text in ["closed\x1b", "open\u2028for ambulances"]:
             message_id, _ = subprocess.check_output(command, input=text, env=environment, text=True).split()
             output = self.run_example_subscriber(node.client.get_message(message_id).seq)
             self.assertEqual(output, f"{('node-0000', text)!r}\n")

@@ -1,6 +1,6 @@
 //! Publishing many updates in order, with retries.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use futures_util::future::join;
 use jiff::Timestamp;
@@ -11,8 +11,12 @@ use tokio::time::{Instant, sleep};
 use crate::client::{RESPONSE_TIMEOUT, send_request};
 use crate::publish::{MAX_ATTEMPT_TIMEOUT, compute_retry_delay};
 use crate::stream::wait_for_upload_timeout;
-use crate::types::{BatchAnswer, BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE, Receipt};
+use crate::types::{BatchAnswer, BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE, MAX_UPLOAD_TIME_PER_BYTE, Receipt};
 use crate::{Client, Error, Result, compress_payload, generate_idempotency_key};
+
+/// Holds the largest update. Any request gets only the time that the slowest link needs for this size, because a client
+/// cannot tell a slow upload from a stalled one. A larger one that exceeds it is sent again in smaller parts.
+const MIN_REQUEST_SIZE: usize = 96 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct BatchOptions {
@@ -44,6 +48,7 @@ impl Client {
     ///
     /// It compresses oversized payloads, and sets the missing idempotency keys and the `first_attempt` of each update that
     /// may be published. After an error, a call with the rest of `updates` therefore continues without a duplicate.
+    /// An update that has a `first_attempt` counts as possibly published.
     pub async fn publish_batch(
         &self,
         updates: &mut [BatchUpdate],
@@ -51,7 +56,7 @@ impl Client {
     ) -> std::result::Result<Vec<Receipt>, BatchError> {
         let mut progress = Progress {
             receipts: Vec::with_capacity(updates.len()),
-            unknown_end: 0,
+            unknown_end: updates.iter().rposition(|update| update.first_attempt.is_some()).map_or(0, |index| index + 1),
             time: Instant::now(),
             next_request: None,
         };
@@ -87,15 +92,19 @@ impl Client {
         progress: &mut Progress,
     ) -> Result<()> {
         let (start, attempt_time) = (progress.receipts.len(), Timestamp::now());
-        let prepared = progress.next_request.take().filter(|(first_index, _)| *first_index == start);
+        let max_size = self.max_request_size.load(Ordering::Relaxed);
+        let prepared = progress
+            .next_request
+            .take()
+            .filter(|(first_index, (body, _))| *first_index == start && body.len() <= max_size);
         let (body, line_count) =
-            prepared.map_or_else(|| encode_request(&mut updates[start..]), |(_, request)| Ok(request))?;
+            prepared.map_or_else(|| encode_request(&mut updates[start..], max_size), |(_, request)| Ok(request))?;
         let timeout =
             if options.wait { options.timeout.saturating_sub(progress.time.elapsed()) } else { Duration::ZERO };
         let (mut result, mut unknown_count) = (Ok(()), 0);
         let sending = self.send_batch(body, line_count, timeout.min(MAX_ATTEMPT_TIMEOUT), options.queue);
         let next_index = start + line_count;
-        let encoding = async { Some((next_index, encode_request(&mut updates[next_index..]).ok()?)) };
+        let encoding = async { Some((next_index, encode_request(&mut updates[next_index..], max_size).ok()?)) };
         let response;
         (response, progress.next_request) = join(sending, encoding).await;
         match response {
@@ -119,6 +128,10 @@ impl Client {
         if progress.receipts.len() > start {
             progress.time = Instant::now();
         }
+        // A smaller request follows at once, with a new timeout.
+        if matches!(result, Err(Error::Silent(_))) && self.max_request_size.load(Ordering::Relaxed) < max_size {
+            (progress.time, result) = (Instant::now(), Ok(()));
+        }
         result
     }
 
@@ -130,6 +143,7 @@ impl Client {
         queue: bool,
     ) -> Result<Vec<BatchAnswer>> {
         let (body_size, silence_timeout) = (body.len(), timeout + RESPONSE_TIMEOUT);
+        let (upload_size, start_time) = (body_size.min(MIN_REQUEST_SIZE), Instant::now());
         let request = self
             .create_request(Method::POST, "/v1/batches")
             .query(&[("timeout_ms", timeout.as_millis().to_string()), ("queue", queue.to_string())])
@@ -138,11 +152,18 @@ impl Client {
         let response = tokio::select! {
             biased;
             response = async { Ok::<_, Error>(send_request(request).await?.bytes().await?) } => response?,
-            // The probe's own error would not show that the batch may be published.
-            _ = wait_for_upload_timeout(self, "/v1/token", body_size, silence_timeout) => {
+            result = wait_for_upload_timeout(self, "/v1/token", upload_size, silence_timeout) => {
+                if result.is_ok() && body_size > MIN_REQUEST_SIZE {
+                    self.max_request_size.store(MIN_REQUEST_SIZE, Ordering::Relaxed);
+                }
+                // The probe's own error would not show that the batch may be published.
                 return Err(Error::Silent(silence_timeout));
             }
         };
+        // Twice the size would have been in time too. The node's own wait of up to `timeout` does not double.
+        if 2 * start_time.elapsed() < silence_timeout + timeout + MAX_UPLOAD_TIME_PER_BYTE * upload_size as u32 {
+            self.max_request_size.fetch_max((2 * body_size).min(MAX_BATCH_SIZE), Ordering::Relaxed);
+        }
         match Vec::from_iter(
             serde_json::Deserializer::from_slice(&response).into_iter().map_while(|answer| answer.ok()),
         ) {
@@ -164,7 +185,7 @@ struct Progress {
 }
 
 /// Returns a body with at least the first of `updates`, and its line count.
-fn encode_request(updates: &mut [BatchUpdate]) -> Result<(Vec<u8>, usize)> {
+fn encode_request(updates: &mut [BatchUpdate], max_size: usize) -> Result<(Vec<u8>, usize)> {
     let (mut body, mut line_count) = (Vec::new(), 0);
     for update in updates.iter_mut().take(MAX_BATCH_LINE_COUNT) {
         if update.payload.len() > MAX_PAYLOAD_SIZE && update.payload_encoding.is_none() {
@@ -180,7 +201,7 @@ fn encode_request(updates: &mut [BatchUpdate]) -> Result<(Vec<u8>, usize)> {
         let previous_size = body.len();
         serde_json::to_writer(&mut body, update)?;
         body.push(b'\n');
-        if body.len() > MAX_BATCH_SIZE && line_count > 0 {
+        if body.len() > max_size && line_count > 0 {
             body.truncate(previous_size);
             break;
         }

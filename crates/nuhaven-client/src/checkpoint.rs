@@ -104,6 +104,11 @@ impl Checkpoint {
         self.contains(sender_id, seq) || entries.any(|entry| entry.ancestors && entry.seq > seq)
     }
 
+    /// The messages outside it may be covered without having been seen.
+    pub fn filter(&self) -> &Filter {
+        &self.filter
+    }
+
     /// Performs [`Self::check_filter`], and records the filter of a stream that a node has accepted.
     pub fn narrow_filter(&mut self, filter: &Filter) -> Result<()> {
         self.check_filter(filter)?;

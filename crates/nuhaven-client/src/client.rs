@@ -1,5 +1,6 @@
 //! Requests to one node.
 
+use std::sync::{Arc, atomic::AtomicUsize};
 use std::{net::IpAddr, time::Duration};
 
 use bytes::Bytes;
@@ -10,8 +11,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::stream::limit_duration;
 use crate::types::{
-    Deletion, Delivery, DeliveryReceipts, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster,
-    SenderList, Status,
+    Deletion, Delivery, DeliveryReceipts, EvidenceList, LogEnd, MAX_BATCH_SIZE, Outbox, OutboxEntry, PeerList, Problem,
+    Roster, SenderList, Status,
 };
 use crate::{Error, Result};
 
@@ -29,6 +30,8 @@ const MAX_BODY_SIZE: usize = 96 << 20;
 pub struct Client {
     http: reqwest::Client,
     url: String,
+    /// The largest body of a batch that the link is expected to upload in time.
+    pub(crate) max_request_size: Arc<AtomicUsize>,
 }
 
 impl Client {
@@ -200,7 +203,8 @@ impl Client {
         if root_certificates.is_some() || url.scheme() == "http" {
             builder = builder.tls_certs_only(root_certificates.unwrap_or_default());
         }
-        Ok(Self { http: builder.build()?, url: url.as_str().trim_end_matches('/').to_owned() })
+        let url = url.as_str().trim_end_matches('/').to_owned();
+        Ok(Self { http: builder.build()?, url, max_request_size: Arc::new(MAX_BATCH_SIZE.into()) })
     }
 
     async fn get_response(&self, path: &str) -> Result<Response> {

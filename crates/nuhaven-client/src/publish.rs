@@ -114,12 +114,12 @@ impl Client {
     ///
     /// All attempts carry one idempotency key, which is random unless the caller sets it. A retry states the time of the
     /// first attempt that may have succeeded. A caller that retries after an error of this method must set both.
-    /// [`Error::is_outcome_unknown`] covers all attempts.
+    /// [`Error::is_outcome_unknown`] covers all attempts, and with `first_attempt` those of earlier calls.
     pub async fn publish_with_retry(&self, publication: &Publication) -> Result<Receipt> {
         let start = Instant::now();
         let mut attempt = publication.clone();
         let idempotency_key = attempt.idempotency_key.get_or_insert_with(generate_idempotency_key).clone();
-        let (mut failure_count, mut may_be_published) = (0, false);
+        let (mut failure_count, mut may_be_published) = (0, publication.first_attempt.is_some());
         loop {
             let is_shortened = attempt.timeout > MAX_ATTEMPT_TIMEOUT;
             attempt.timeout = attempt.timeout.min(MAX_ATTEMPT_TIMEOUT);

@@ -124,7 +124,9 @@ pub(crate) async fn open_stream(
     let response = tokio::select! {
         biased;
         response = send_request(RequestBuilder::from_parts(http, request)) => response?,
-        error = wait_for_upload_timeout(client, "/v1/status", body_size, silence_timeout) => return Err(error),
+        result = wait_for_upload_timeout(client, "/v1/status", body_size, silence_timeout) => {
+            return Err(result.err().unwrap_or(Error::Silent(silence_timeout)));
+        }
     };
     let is_end_line_pending = response.headers().contains_key(END_LINE_HEADER)
         || response
@@ -141,21 +143,21 @@ pub(crate) async fn open_stream(
 }
 
 /// Buffers hide the progress of an upload. While it may still be running, a second request shows that the node responds.
+///
+/// Fails early if that request does.
 pub(crate) async fn wait_for_upload_timeout(
     client: &Client,
     probe_path: &str,
     body_size: usize,
     silence_timeout: Duration,
-) -> Error {
+) -> Result<()> {
     let upload_deadline = Instant::now() + MAX_UPLOAD_TIME_PER_BYTE * body_size as u32;
     while Instant::now() + UPLOAD_PROBE_INTERVAL < upload_deadline {
         sleep(UPLOAD_PROBE_INTERVAL).await;
-        if let Err(error) = limit_duration(silence_timeout, client.get_json::<IgnoredAny>(probe_path)).await {
-            return error;
-        }
+        limit_duration(silence_timeout, client.get_json::<IgnoredAny>(probe_path)).await?;
     }
     sleep(silence_timeout).await;
-    Error::Silent(silence_timeout)
+    Ok(())
 }
 
 /// The lines of one response. Both read methods are cancel-safe.

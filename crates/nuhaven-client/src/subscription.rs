@@ -83,6 +83,9 @@ pub struct Subscription {
     /// The clients that have answered 410 since the last sign that a node can serve the checkpoint. A gap is accepted
     /// only when one of them is selected again, because another node may retain the messages.
     pruned_indexes: BTreeSet<usize>,
+    /// The clients that have answered or ended a stream with 410 since the checkpoint last advanced. A node may send
+    /// heartbeats before it finds that it cannot serve the checkpoint.
+    refusing_indexes: BTreeSet<usize>,
     /// The clients that have opened a stream, which shows that their URLs are correct.
     connected_indexes: BTreeSet<usize>,
     /// Failures since the last received line.
@@ -117,6 +120,7 @@ impl Subscription {
             probe: None,
             tried_indexes: BTreeSet::new(),
             pruned_indexes: BTreeSet::new(),
+            refusing_indexes: BTreeSet::new(),
             connected_indexes: BTreeSet::new(),
             failure_count: 0,
             refusal_count: 0,
@@ -149,7 +153,16 @@ impl Subscription {
         let was_open = matches!(self.connection, Connection::Open(_));
         // After an error line, such as `pruned`, the same node may accept a new request.
         let is_error_line = was_open && error.problem().is_some();
-        let is_acceptable_gap = self.options.accept_gap && error.problem().is_some_and(|problem| problem.status == 410);
+        let is_pruned = error.problem().is_some_and(|problem| problem.status == 410);
+        let is_acceptable_gap = self.options.accept_gap && is_pruned;
+        self.refusing_indexes.extend(is_pruned.then_some(self.client_index));
+        // Without `oldest_cursor`, the node has waited in vain for an update of the checkpoint, and would do so again.
+        let is_final = is_error_line
+            && error.problem().is_some_and(|problem| problem.code == "pruned" && problem.oldest_cursor.is_none())
+            && self.refusing_indexes.len() == client_count;
+        if is_final && is_acceptable_gap {
+            self.pruned_indexes.clone_from(&self.refusing_indexes);
+        }
         // A node that has lost a connection or is busy may still retain the messages.
         if error.is_deferred() || was_open && !is_error_line {
             self.pruned_indexes.clear();
@@ -162,7 +175,11 @@ impl Subscription {
         let delay = compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX));
         self.failure_count += 1;
         self.select_client((self.client_index + 1) % client_count, delay);
-        if self.refusal_count >= client_count { Err(error) } else { Ok(Event::Disconnected { url, error }) }
+        if self.refusal_count >= client_count || is_final && !is_acceptable_gap {
+            Err(error)
+        } else {
+            Ok(Event::Disconnected { url, error })
+        }
     }
 
     async fn read_event(&mut self) -> Result<Event> {
@@ -199,6 +216,7 @@ impl Subscription {
         let has_advanced = self.checkpoint.add_line(&line);
         if has_advanced {
             self.pruned_indexes.clear();
+            self.refusing_indexes.clear();
         }
         match line {
             StreamLine::Delivery(delivery) => has_advanced.then_some(Event::Delivery(delivery)),
@@ -223,7 +241,11 @@ impl Subscription {
             self.probe = None;
         } else if self.probe.is_none() {
             let mut clients: Vec<_> = self.clients.iter().cloned().enumerate().collect();
-            clients.retain(|(index, _)| *index == self.client_index || !self.tried_indexes.contains(index));
+            // A ready node may report its wait for an update of the checkpoint, which a refusing node lacks too.
+            let is_refusing = |index| heartbeat.state == NodeState::Ready && self.refusing_indexes.contains(&index);
+            clients.retain(|&(index, _)| {
+                index == self.client_index || !self.tried_indexes.contains(&index) && !is_refusing(index)
+            });
             let search = find_healthy_client(clients, self.client_index, self.options.clone());
             self.probe = Some(search.boxed());
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use jiff::Timestamp;
-use nuhaven_proto::message::Header;
+use nuhaven_proto::message::{Header, OutboxId};
 use nuhaven_proto::roster::{RosterError, RosterHistory, SignedRoster};
 use nuhaven_proto::types::Seq;
 use nuhaven_proto::verify::{BatchVerifier, Verifier};
@@ -105,6 +105,15 @@ fn create_signature_error(header: &Header) -> VerifyError {
 }
 
 impl Delivery {
+    /// Whether `id` is the id of this record, or the outbox id that its `header` yields.
+    pub fn has_id(&self, id: &str) -> bool {
+        let is_outbox_id = |header: Header| {
+            let outbox_ids = [OutboxId::from_header(&header), OutboxId::from_key(header.key_hash())];
+            outbox_ids.iter().any(|outbox_id| outbox_id.to_id().to_string().eq_ignore_ascii_case(id))
+        };
+        self.id.eq_ignore_ascii_case(id) || self.check_header().is_ok_and(is_outbox_id)
+    }
+
     /// Recomputes the id from `header`, and checks every signed field and, if present, the payload against it.
     ///
     /// `cursor`, `delivered_at`, `late`, `duplicate_of`, the `seq` of a renumbered record and the division of the links

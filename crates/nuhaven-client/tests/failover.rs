@@ -3,8 +3,9 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use nuhaven_client::types::{Checkpoint, Delivery, Gap, Problem};
-use nuhaven_client::{Client, Error, Event, Filter, Publication, Subscription, SubscriptionOptions};
+use futures_util::FutureExt;
+use nuhaven_client::types::{BatchUpdate, Checkpoint, Delivery, Gap, Problem};
+use nuhaven_client::{BatchOptions, Client, Error, Event, Filter, Publication, Subscription, SubscriptionOptions};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -379,4 +380,86 @@ async fn checkpoint_of_a_filtered_subscription_refuses_a_wider_filter() {
     let mut unfiltered =
         Subscription::new(vec![node.client.clone()], filtered.checkpoint().clone(), Default::default());
     assert!(matches!(unfiltered.next_event().await, Err(Error::InvalidArgument(_))));
+}
+
+#[tokio::test]
+async fn streams_that_every_node_ends_with_410_fail_or_accept_the_gap() {
+    let problem = Problem { status: 410, code: "pruned".into(), ..Problem::default() };
+    let create_refusal =
+        || Reply::Close(200, format!("{}{}\n", format_heartbeat("ready", 0), json!({"error": problem})));
+    let first = MockNode::start(vec![create_refusal()]).await;
+    let second = MockNode::start(vec![create_refusal()]).await;
+    let error = collect_seqs(&mut create_subscription(&[&first, &second], TEST_TIMEOUT), 1).await.unwrap_err();
+    assert_eq!(error.problem().unwrap().status, 410);
+
+    let stream = Reply::Stall(format_deliveries(&[2]));
+    let first = MockNode::start(vec![create_refusal(), create_oldest_checkpoint(1), stream]).await;
+    let second = MockNode::start(vec![create_refusal(), create_oldest_checkpoint(1)]).await;
+    assert_eq!(collect_seqs(&mut subscribe_accepting_gaps([&first, &second]), 1).await.unwrap(), [2]);
+    assert!(first.get_requests()[2].contains("accept_gap=true"));
+}
+
+#[tokio::test]
+async fn cancellation_at_every_step_leaves_the_checkpoint_at_the_returned_records() {
+    let body =
+        format_deliveries(&[1, 2]) + &format_gap(3, 4) + &format_heartbeat("ready", 0) + &format_deliveries(&[5]);
+    // The first node fails before, at and after the end of each line.
+    for size in
+        (0..body.len()).filter(|&index| body[index.saturating_sub(1)..].bytes().take(3).any(|byte| byte == b'\n'))
+    {
+        let first = MockNode::start(vec![Reply::Close(200, body[..size].into())]).await;
+        let second = MockNode::start(vec![Reply::Stall(body.clone())]).await;
+        let (mut subscription, mut seqs) = (create_subscription(&[&first, &second], TEST_TIMEOUT), vec![0]);
+        while seqs.last() != Some(&5) {
+            match subscription.next_event().now_or_never().transpose().unwrap() {
+                Some(Event::Delivery(delivery)) => seqs.push(delivery.seq),
+                Some(Event::Gap(gap)) => seqs.extend(gap.first_seq..=gap.last_seq),
+                _ => tokio::task::yield_now().await,
+            }
+            assert_eq!(subscription.checkpoint().get_last_seq(0, 0), seqs.last().copied(), "size {size}");
+        }
+        assert_eq!(seqs, [0, 1, 2, 3, 4, 5], "size {size}");
+    }
+}
+
+#[tokio::test]
+async fn refusal_of_an_update_with_first_attempt_has_an_unknown_outcome() {
+    let first_attempt = Some("2027-01-01T00:00:00Z".to_owned());
+    let node = MockNode::start(vec![create_refusal(401), create_refusal(401)]).await;
+    let publication = Publication { first_attempt: first_attempt.clone(), ..Publication::new("payload") };
+    assert!(node.client.publish_with_retry(&publication).await.unwrap_err().is_outcome_unknown());
+    let mut updates = [BatchUpdate::default(), BatchUpdate { first_attempt, ..BatchUpdate::default() }];
+    let error = node.client.publish_batch(&mut updates, BatchOptions::default()).await.unwrap_err();
+    assert!(error.cause.is_outcome_unknown());
+}
+
+/// It takes 34 s, which is the least time that a large request gets.
+#[tokio::test]
+async fn batch_whose_connection_stalls_continues_in_smaller_requests() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "token").unwrap();
+    let line_counts = Arc::new(Mutex::new(Vec::new()));
+    let recorded_counts = line_counts.clone();
+    tokio::spawn(async move {
+        let mut stalled_sockets = Vec::new();
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let request = read_request(&mut socket).await;
+            let mut body = "{}".to_owned();
+            if request.starts_with("POST") {
+                let line_count = request.matches("idempotency_key").count();
+                recorded_counts.lock().unwrap().push(line_count);
+                if stalled_sockets.is_empty() {
+                    stalled_sockets.push(socket);
+                    continue;
+                }
+                body = format!("{}\n", json!({"id": "id", "sender": "sender", "state": "saved"})).repeat(line_count);
+            }
+            _ = socket.write_all(format!("HTTP/1.1 200 \r\nconnection: close\r\n\r\n{body}").as_bytes()).await;
+        }
+    });
+    let mut updates = vec![BatchUpdate { payload: vec![0; 60_000].into(), ..BatchUpdate::default() }; 100];
+    let options = BatchOptions { timeout: Duration::from_millis(500), ..BatchOptions::default() };
+    let receipts = timeout(10 * TEST_TIMEOUT, client.publish_batch(&mut updates, options)).await.unwrap().unwrap();
+    let line_counts = line_counts.lock().unwrap();
+    assert!(receipts.len() == 100 && line_counts[..2] == [100, 1] && line_counts.len() < 20, "{line_counts:?}");
 }

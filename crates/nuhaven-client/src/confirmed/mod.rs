@@ -241,7 +241,11 @@ impl ConfirmedSubscription {
                 let text = format!("has a record at or before {} that the other nodes do not have", describe_key(key));
                 self.add_warning(node_index, WarningKind::Contradiction, text);
             }
-            Decision::Overdue { key, node_index } => {
+            Decision::Overdue { key, is_interrupted: true, node_index } => {
+                let text = format!("was disconnected before it sent the record at {}", describe_key(key));
+                self.add_warning(node_index, WarningKind::Omission, text);
+            }
+            Decision::Overdue { key, is_interrupted: false, node_index } => {
                 let key = describe_key(key);
                 let text = format!("omits the record at {key}, or is behind: others sent it {NODE_TIMEOUT:?} ago");
                 self.add_warning(node_index, WarningKind::Omission, text);
@@ -333,7 +337,8 @@ impl ConfirmedSubscription {
         let delay = compute_retry_delay(node.failure_count);
         node.failure_count = node.failure_count.saturating_add(1);
         // The other nodes may confirm what this one has pruned, and it can confirm what follows.
-        if error.problem().is_some_and(|problem| problem.status == 410) {
+        // A 410 without `oldest_cursor` is about a mark, for which `accept_gap` gives no gap.
+        if error.problem().is_some_and(|problem| problem.status == 410 && problem.oldest_cursor.is_some()) {
             self.open_stream(index, true, delay);
         } else if error.is_transient() || error.is_missing_proxy_route() && node.has_answered {
             self.add_warning(index, WarningKind::Health, format!("has failed: {error}; reconnecting"));

@@ -95,6 +95,8 @@ pub enum StreamError {
     Read(ReadError),
     /// The node lacks the first update of this chain, and retains a record that the checkpoint may cover through it.
     UnknownAncestors(Slot),
+    /// The node has waited in vain for this marked chain, and retains a record that may precede or follow it.
+    LostAncestors(Slot),
     /// The node lacks this seen update of message format 1, and the next record may be another copy of it.
     UnknownCopy(Slot),
     /// A stream without `follow` has waited in vain for a chain of its checkpoint.
@@ -110,7 +112,13 @@ impl From<ReadError> for StreamError {
 impl StreamError {
     /// Whether the HTTP status is 410.
     pub fn is_pruned(&self) -> bool {
-        matches!(self, Self::Read(ReadError::Pruned { .. }) | Self::UnknownAncestors(_) | Self::UnknownCopy(_))
+        matches!(
+            self,
+            Self::Read(ReadError::Pruned { .. })
+                | Self::UnknownAncestors(_)
+                | Self::LostAncestors(_)
+                | Self::UnknownCopy(_)
+        )
     }
 }
 
@@ -126,7 +134,7 @@ pub(super) enum Step {
 
 enum Lookup {
     /// Resolves the checkpoint, and frees the part of it that the stream has passed.
-    Checkpoint { expired_sender: Option<MemberId> },
+    Checkpoint { is_expired: bool },
     /// Reads the frontier before the segment that starts at this position.
     SegmentFrontier(u64),
 }
@@ -203,7 +211,7 @@ impl DeliveryStream {
     /// Creates a stream of the records that `checkpoint` lacks. It reads from the disk.
     pub fn resume(reader: &Reader, options: StreamOptions, checkpoint: &Checkpoint) -> Result<Self, StreamError> {
         let mut seen = SeenSet::new(checkpoint, options.accept_gap);
-        seen.resolve_entries(reader, |_| false, |sender| options.selects_sender(sender))?;
+        seen.resolve_entries(reader, false, |sender| options.selects_sender(sender))?;
         seen.add_carrier_gaps(reader);
         let (oldest_cursor, mut pruned_slots) = reader.get_pruned_frontier();
         pruned_slots.sort_unstable();
@@ -257,7 +265,7 @@ impl DeliveryStream {
 
     pub(super) fn run_lookup(&mut self, reader: &Reader) {
         let result = match self.lookup.take() {
-            Some(Lookup::Checkpoint { expired_sender }) => self.update_seen_set(reader, expired_sender),
+            Some(Lookup::Checkpoint { is_expired }) => self.update_seen_set(reader, is_expired),
             Some(Lookup::SegmentFrontier(position)) => self.report_segment_frontier(reader, position),
             None => Ok(()),
         };
@@ -354,7 +362,7 @@ impl DeliveryStream {
             self.frontier_report = Some(FrontierReport::new(reader, &self.seen, stream_age));
         }
         self.lookup =
-            self.seen.needs_update(reader.get_end_cursor()).then_some(Lookup::Checkpoint { expired_sender: None });
+            self.seen.needs_update(reader.get_end_cursor()).then_some(Lookup::Checkpoint { is_expired: false });
         self.create_marks(reader, node);
     }
 
@@ -412,8 +420,7 @@ impl DeliveryStream {
         self.options.format.encode_line(self.cursor, &line)
     }
 
-    fn update_seen_set(&mut self, reader: &Reader, expired_sender: Option<MemberId>) -> Result<(), StreamError> {
-        let is_expired = |sender| Some(sender) == expired_sender;
+    fn update_seen_set(&mut self, reader: &Reader, is_expired: bool) -> Result<(), StreamError> {
         let unresolved_count = self.seen.count_unresolved_senders();
         if unresolved_count > 0 {
             self.seen.resolve_entries(reader, is_expired, |sender| self.options.selects_sender(sender))?;
@@ -427,7 +434,7 @@ impl DeliveryStream {
         {
             (self.cursor, self.blocked) = (self.limit_end(cursor), None);
         }
-        self.seen_copies.update_awaited_slots(reader, self.cursor, &self.seen, expired_sender)?;
+        self.seen_copies.update_awaited_slots(reader, self.cursor, &self.seen, is_expired)?;
         if self.seen.remove_passed_entries(reader, self.cursor) {
             self.covered_position = self.cursor.position();
         }
@@ -444,7 +451,7 @@ impl DeliveryStream {
     /// Returns nothing if it only skips records, or if the next record must wait.
     fn handle_read_result(&mut self, reader: &Reader, node: &NodeView) -> Result<Bytes, StreamError> {
         let Some(result) = self.read_result.take() else { return Ok(Bytes::new()) };
-        let (start, mut unresolved_sender) = (self.cursor, None);
+        let (start, mut is_unresolved) = (self.cursor, false);
         let cause = match result {
             Ok(chunk) => {
                 let Some(end) = self.limit_to_segment(reader, &chunk) else {
@@ -462,9 +469,9 @@ impl DeliveryStream {
                 }
                 let waiting_slot = waiting_record.map(|record| record.slots.last);
                 if let Some(chain) = waiting_slot.and_then(|slot| self.seen.find_unknown_chain(slot)) {
-                    return Err(StreamError::UnknownAncestors(chain));
+                    return Err(self.seen.create_refusal(chain));
                 }
-                unresolved_sender = waiting_slot.map(|slot| slot.sender);
+                is_unresolved = waiting_slot.is_some();
                 StreamError::BehindCheckpoint
             }
             Err(StreamError::Read(ReadError::Pruned { oldest_cursor })) if self.options.is_start_movable => {
@@ -484,8 +491,7 @@ impl DeliveryStream {
         }
         blocked.retry_time = now + BLOCKED_POLL_INTERVAL;
         let is_expired = now >= blocked.lag_time + CHECKPOINT_TIMEOUT;
-        self.lookup =
-            unresolved_sender.map(|sender| Lookup::Checkpoint { expired_sender: is_expired.then_some(sender) });
+        self.lookup = is_unresolved.then_some(Lookup::Checkpoint { is_expired });
         Ok(Bytes::new())
     }
 
@@ -538,7 +544,8 @@ impl DeliveryStream {
             }
             // A client of release 0.6.0 or earlier stores `seq` and the entries of heartbeats, but no `origin_seq`.
             let needs_heartbeat = record.is_renumbered && (self.has_checkpoint || self.options.follow);
-            if is_unchanged && !needs_heartbeat {
+            let new_mark = slots.filter(|_| !record.is_gap).and_then(|slots| self.seen.replace_lost_marks(slots.last));
+            if is_unchanged && !needs_heartbeat && new_mark.is_none() {
                 continue;
             }
             copied.extend_from_slice(&chunk.bytes[std::mem::take(&mut range)]);
@@ -548,6 +555,9 @@ impl DeliveryStream {
                 (_, Some((header, id))) => format.write_alias(&mut copied, record.cursor, &header, id, node.roster),
                 (Some(slots), _) if !is_unchanged => format.write_gap(&mut copied, record.cursor, slots, node.roster),
                 (Some(slots), _) => copied.extend(self.encode_heartbeat(node, vec![slots.last], Vec::new())),
+            }
+            if let Some(mark) = new_mark {
+                copied.extend(self.encode_heartbeat(node, Vec::new(), vec![mark]));
             }
         }
         self.cursor = end;

@@ -138,10 +138,13 @@ impl HttpStream {
     async fn read_next(mut self: Box<Self>) -> Option<(Bytes, Option<Box<Self>>)> {
         self.caller.connection.wait_until_writable().await;
         let ApiError(problem) = loop {
+            // A step advances the cursor, which an SSE client gets with the error, so no step's lines may be dropped.
+            if self.api.shutdown.is_started() {
+                break Stopped.into();
+            }
             match self.poll_step() {
                 Err(error) => break error,
                 Ok(Step::Output(Output::End)) => return None,
-                Ok(_) if self.api.shutdown.is_started() => break Stopped.into(),
                 Ok(Step::Output(Output::Lines(lines))) => return Some((lines, Some(self))),
                 Ok(Step::Output(Output::Wait(deadline))) => self.wait_for_records(deadline).await,
                 Ok(Step::ReadChunk(request)) => self.stream.handle_chunk(load_chunk(&self.api, request).await),
@@ -224,6 +227,14 @@ impl From<StreamError> for ApiError {
                 let detail = format!(
                     "this node lacks the update with sender_id {sender} and seq {seq}, so it cannot tell what the \
                      checkpoint covers; resume at another node, or pass accept_gap=true to skip that sender's earlier updates"
+                );
+                Self::new(410, "pruned", detail)
+            }
+            StreamError::LostAncestors(Slot { sender, seq: Seq(seq) }) => {
+                let detail = format!(
+                    "this node never got the update with sender_id {sender} and seq {seq}, as after all nodes were \
+                     restored from backups, so it cannot tell which of that sender's updates the checkpoint covers; \
+                     accept_gap=true sends all that it retains, including some that were seen"
                 );
                 Self::new(410, "pruned", detail)
             }

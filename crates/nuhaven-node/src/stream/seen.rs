@@ -6,7 +6,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use nuhaven_client::types::Checkpoint;
+use nuhaven_client::types::{AncestorsMark, Checkpoint};
 use nuhaven_proto::recorded::{FirstPrior, UpdateChain};
 use nuhaven_proto::types::{MemberId, Slot};
 use nuhaven_store::{Cursor, ReadError, Reader};
@@ -29,6 +29,9 @@ pub struct SeenSet {
     unresolved_ends: BTreeMap<MemberId, Slot>,
     /// By sender, the highest chain at which the ancestry of a mark ends early. The mark covers all gaps below it.
     gap_ends: BTreeMap<MemberId, Slot>,
+    /// The marks whose chains never arrived, as after all nodes were restored from backups. A term is partly random, so
+    /// a lower chain may be older or newer than such a mark.
+    lost_marks: BTreeSet<Slot>,
     accept_gap: bool,
 }
 
@@ -66,7 +69,8 @@ impl SeenSet {
     }
 
     pub fn get_memory_size(&self) -> usize {
-        size_of_val(&self.entries[..]) + (self.unresolved_ends.len() + self.gap_ends.len()) * size_of::<Slot>()
+        size_of_val(&self.entries[..])
+            + (self.unresolved_ends.len() + self.gap_ends.len() + self.lost_marks.len()) * size_of::<Slot>()
     }
 
     pub fn list_slots(&self) -> Vec<Slot> {
@@ -99,6 +103,22 @@ impl SeenSet {
         self.is_unresolved(slot) || self.find_unknown_chain(slot).is_some()
     }
 
+    /// Returns the error for a record below `chain`, at which the ancestry of a mark ends early.
+    pub fn create_refusal(&self, chain: Slot) -> StreamError {
+        if self.has_lost_mark(chain) { StreamError::LostAncestors(chain) } else { StreamError::UnknownAncestors(chain) }
+    }
+
+    /// Returns the mark that replaces the lost ones above `slot`, for a client that has just got that record.
+    pub fn replace_lost_marks(&mut self, slot: Slot) -> Option<AncestorsMark> {
+        let lost_marks = self.lost_marks.extract_if(slot..=*Slot::range_of(slot.sender).end(), |_| true);
+        let covers = Vec::from_iter(lost_marks.map(|mark| mark.seq.0));
+        (!covers.is_empty()).then_some(AncestorsMark { sender_id: slot.sender.0, seq: slot.seq.0, covers })
+    }
+
+    fn has_lost_mark(&self, chain: Slot) -> bool {
+        self.lost_marks.range(chain..).next().is_some_and(|mark| mark.chain() == chain)
+    }
+
     pub fn count_unresolved_senders(&self) -> usize {
         self.unresolved_ends.len()
     }
@@ -110,11 +130,11 @@ impl SeenSet {
 
     /// Adds the entries that marks and carriers stand for, as far as the log has their chains. It reads from the disk.
     ///
-    /// With `is_expired` for a sender, the node no longer expects its missing chains. `is_selected` is the sender filter.
+    /// With `is_expired`, the node no longer expects the missing chains. `is_selected` is the sender filter.
     pub fn resolve_entries(
         &mut self,
         reader: &Reader,
-        is_expired: impl Fn(MemberId) -> bool,
+        is_expired: bool,
         is_selected: impl Fn(MemberId) -> bool,
     ) -> Result<(), StreamError> {
         let (mut entries, mut added_slots) = (self.entries.clone(), Vec::new());
@@ -130,9 +150,11 @@ impl SeenSet {
                         added_slots.extend(list_carried_slots(reader, entry.last)?);
                         true
                     }
-                    EntryState::Carrier => is_expired(sender),
+                    EntryState::Carrier => is_expired,
                     EntryState::Marked => {
-                        let is_resolved = chains.find(entry.last).is_some() || is_expired(sender);
+                        let is_recorded = chains.find(entry.last).is_some();
+                        let is_resolved = is_recorded || is_expired;
+                        self.lost_marks.extend((is_expired && !is_recorded).then_some(entry.last));
                         let ancestry = chains.trace_new_ancestry(entry.last, &mut traced_chains);
                         added_slots.extend(ancestry.slots);
                         if let Some(chain) = ancestry.unknown_chain {
@@ -159,13 +181,17 @@ impl SeenSet {
         for ((sender, is_final), unknown_chain) in unknown_chains {
             let pruned_slots = get_range(&pruned_slots, *Slot::range_of(sender).start()..unknown_chain);
             assumed_slots.extend_from_slice(pruned_slots);
+            // A client that accepts it gets the retained records again, because they may be new.
+            if self.accept_gap && self.has_lost_mark(unknown_chain) {
+                continue;
+            }
             if is_final && self.find_unknown_chain(unknown_chain).is_none() {
                 self.gap_ends.insert(sender, unknown_chain);
             }
             for chain in Chains::read(reader, sender).list_before(unknown_chain).iter().filter(|_| is_final) {
                 let is_unseen = !self.contains(chain.last) && !contains_slot(pruned_slots, chain.last);
                 if is_unseen && !self.accept_gap && is_selected(sender) && has_records(reader, chain)? {
-                    return Err(StreamError::UnknownAncestors(unknown_chain));
+                    return Err(self.create_refusal(unknown_chain));
                 }
                 assumed_slots.push(chain.last);
             }

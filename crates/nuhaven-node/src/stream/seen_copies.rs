@@ -37,13 +37,13 @@ impl SeenCopies {
         (self.awaited_slots.len() + self.missing_slots.len()) * size_of::<(MemberId, Slot, u64)>()
     }
 
-    /// Compares again if a sender's awaited slots have arrived, and stops waiting for those of `expired_sender`. It reads from the disk.
+    /// Compares again if a sender's awaited slots have arrived, and with `is_expired` stops waiting for the rest. It reads from the disk.
     pub fn update_awaited_slots(
         &mut self,
         reader: &Reader,
         start: Cursor,
         seen: &SeenSet,
-        expired_sender: Option<MemberId>,
+        is_expired: bool,
     ) -> Result<(), ReadError> {
         if self.awaited_slots.is_empty() {
             return Ok(());
@@ -53,8 +53,8 @@ impl SeenCopies {
         if unrecorded.len() < self.awaited_slots.len() {
             self.compare_entries(reader, start, seen)?;
         }
-        let expired = expired_sender.and_then(|sender| unrecorded.remove(&sender));
-        self.missing_slots.extend(expired.map(|slot| (slot.sender, (slot, u64::MAX))));
+        let expired = unrecorded.extract_if(.., |_, _| is_expired);
+        self.missing_slots.extend(expired.map(|(sender, slot)| (sender, (slot, u64::MAX))));
         self.awaited_slots = unrecorded;
         Ok(())
     }

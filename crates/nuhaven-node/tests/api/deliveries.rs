@@ -142,3 +142,25 @@ fn every_server_sent_event_has_an_id_to_resume_from() {
     let id = network.nodes[0].publish("during the reconnect");
     assert_eq!(open_stream(&network.nodes[0], &cursor).read_ids(), [id]);
 }
+
+#[test]
+fn event_stream_that_a_shutdown_interrupts_resumes_without_a_gap() {
+    let mut network = Network::start(1, |_| {});
+    // 26 MB of base64 exceeds the socket buffers.
+    let ids = Vec::from_iter((0..300).map(|_| network.nodes[0].publish([0; 65_536])));
+    for _ in 0..5 {
+        let request = network.nodes[0].get("/v1/deliveries?follow=true").header("accept", "text/event-stream");
+        let response = request.expect_status(200);
+        let text = std::thread::scope(|scope| {
+            let reader = scope.spawn(|| response.text().unwrap_or_default());
+            network.nodes[0].stop();
+            reader.join().unwrap()
+        });
+        network.start_stopped_nodes();
+        // A reader that is too slow for the shutdown gets a truncated body.
+        let Some(last_id) = text.lines().filter_map(|line| line.strip_prefix("id: ")).next_back() else { continue };
+        let resumed_ids =
+            network.nodes[0].get("/v1/deliveries?payload=false").header("last-event-id", last_id).read_ids();
+        assert_eq!(resumed_ids, ids[text.matches(r#""signature":"#).count()..]);
+    }
+}

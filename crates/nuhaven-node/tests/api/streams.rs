@@ -309,7 +309,6 @@ fn stream_waits_for_a_marked_chain_and_then_refuses_it() {
     let mut checkpoint = read_checkpoint(&sender, &messages[..5]);
     let mut log = Log::new(&sender, &messages[..4]);
     assert!(log.resume(&mut checkpoint, create_options()).unwrap_err().is_pruned());
-    assert_eq!(log.resume(&mut checkpoint, StreamOptions { accept_gap: true, ..create_options() }).unwrap(), [""; 0]);
 
     let mut stream = log.open_stream(&checkpoint, StreamOptions { follow: true, ..create_options() }).unwrap();
     let lines = log.read_lines(&mut stream, Duration::from_secs(19)).unwrap();
@@ -317,6 +316,40 @@ fn stream_waits_for_a_marked_chain_and_then_refuses_it() {
     log.deliver_messages(&messages[4..]);
     let later_lines = log.read_lines(&mut stream, Duration::from_secs(60)).unwrap();
     assert_eq!(apply_lines(&mut checkpoint, [lines, later_lines].concat()), list_ids(&messages[5..]));
+}
+
+/// Returns the log after a restore, a checkpoint from before it, and the messages of that log. The client has seen two.
+fn restore_log_below_mark() -> (Sender, Log, Checkpoint, Vec<Message>) {
+    let mut sender = Sender::new();
+    let mut messages = sender.sign_chains(1);
+    let backup = sender.draft.clone();
+    (0..5).for_each(|_| drop(sender.restart(0, false)));
+    let seen_messages = [messages.clone(), sender.sign_chains(1)].concat();
+    let checkpoint = read_checkpoint(&sender, &seen_messages);
+    sender.draft = backup;
+    messages.extend(sender.sign_chains(1));
+    let log = Log::new(&sender, &messages);
+    (sender, log, checkpoint, messages)
+}
+
+#[test]
+fn accepted_gap_skips_no_update_below_a_lost_mark_and_replaces_that_mark() {
+    let (mut sender, mut log, mut checkpoint, messages) = restore_log_below_mark();
+    assert!(matches!(log.resume(&mut checkpoint, create_options()), Err(StreamError::LostAncestors(_))));
+    let options = StreamOptions { accept_gap: true, ..create_options() };
+    assert_eq!(log.resume(&mut checkpoint, options).unwrap(), list_ids(&messages));
+
+    let (later_messages, start_time) = (sender.sign_chains(1), log.now);
+    log.deliver_messages(&later_messages);
+    assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap(), list_ids(&later_messages));
+    assert_eq!((log.now, checkpoint.entries().count()), (start_time, 1));
+}
+
+#[test]
+#[should_panic(expected = "known issue E4")]
+fn known_issue_e4_checkpoint_continues_exactly_after_all_nodes_are_restored() {
+    let (_, mut log, mut checkpoint, messages) = restore_log_below_mark();
+    assert_eq!(log.resume(&mut checkpoint, create_options()).expect("known issue E4"), list_ids(&messages[2..]));
 }
 
 #[test]

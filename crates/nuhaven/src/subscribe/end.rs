@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use nuhaven_client::types::{Checkpoint, LastSeen, NodeState};
 use nuhaven_client::{Client, Start, StreamOptions, SubscriptionOptions};
 
+use super::start::is_pruned;
+
 /// The checkpoint of the whole log of one node.
 pub struct LogEnd {
     pub client: Client,
@@ -36,30 +38,38 @@ impl Remainder {
 
     /// Lets the node confirm [`Self::may_be_empty`], and adds its marks to `checkpoint`.
     ///
-    /// After an error, the next run gets both the marks and any forked record.
-    pub async fn confirm_empty(&mut self, checkpoint: &mut Checkpoint, options: &SubscriptionOptions) -> bool {
+    /// Fails if the node never gets a marked update. After any other error, the next run gets the marks and any forked record.
+    pub async fn confirm_empty(
+        &mut self,
+        checkpoint: &mut Checkpoint,
+        options: &SubscriptionOptions,
+    ) -> nuhaven_client::Result<bool> {
         let end = &self.end.checkpoint;
         let senders = Vec::from_iter(checkpoint.entries().map(|entry| entry.sender_id));
-        if senders.is_sorted_by(|first, second| first < second)
+        // A checkpoint gets a new filter only after a node has accepted it.
+        if (checkpoint.filter() == &options.filter || end.entries().next().is_none())
+            && senders.is_sorted_by(|first, second| first < second)
             && end.entries().all(|entry| checkpoint.contains(entry.sender_id, entry.seq))
         {
-            return true;
+            return Ok(true);
         }
         let filter = &options.filter;
         let options = StreamOptions {
-            follow: false,
+            accept_gap: options.accept_gap,
             payload: false,
             limit: Some(1),
             ancestors: true,
             filter: filter.clone(),
-            ..StreamOptions::default()
+            ..StreamOptions::without_follow()
         };
         let start = Start::Checkpoint(checkpoint.clone());
-        let Ok(mut stream) = self.end.client.stream_deliveries(&start, options).await else { return true };
+        let Ok(mut stream) = self.end.client.stream_deliveries(&start, options).await else { return Ok(true) };
         if checkpoint.narrow_filter(filter).is_err() {
-            return true;
+            return Ok(true);
         }
-        while let Ok(Some(line)) = stream.next_event().await {
+        while let Some(line) =
+            stream.next_event().await.or_else(|error| if is_pruned(&error) { Err(error) } else { Ok(None) })?
+        {
             if let Some((sender_id, seqs)) = line.get_seq_range() {
                 self.forked_record =
                     Some((sender_id, *seqs.end())).filter(|&(sender_id, seq)| end.contains(sender_id, seq));
@@ -67,6 +77,6 @@ impl Remainder {
             }
             checkpoint.add_line(&line);
         }
-        self.forked_record.is_none()
+        Ok(self.forked_record.is_none())
     }
 }

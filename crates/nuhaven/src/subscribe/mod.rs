@@ -12,7 +12,7 @@ mod terminal;
 
 use std::{path::PathBuf, pin::pin, time::Duration};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::{FutureExt, future::OptionFuture};
 use nuhaven_client::types::{Heartbeat, NodeState, StreamLine};
 use nuhaven_client::{Event, SubscriptionOptions};
@@ -109,6 +109,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                 }
                 let mut compacted = position.checkpoint().clone();
                 let is_empty = position.save_during(remainder.confirm_empty(&mut compacted, &reporter.options)).await?;
+                let is_empty = is_empty.map_err(|error| describe_refusal(&error))?;
                 position.update_checkpoint(|checkpoint| *checkpoint = compacted);
                 if is_empty {
                     break;
@@ -123,7 +124,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                 Err(error) if is_pruned(&error) => {
                     let skip = counted_log.as_ref().map(|log| log.skip_pruned_records(position.checkpoint()));
                     let Some(advanced) = OptionFuture::from(skip).await.flatten() else {
-                        bail!("{error}; pass --accept-gap to continue after the gap");
+                        return Err(describe_refusal(&error));
                     };
                     subscription = Source::new_failover(&clients, advanced.clone(), &reporter.options);
                     position.update_checkpoint(|checkpoint| *checkpoint = advanced);
@@ -166,6 +167,10 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let is_recovering = remainder.is_some_and(|remainder| remainder.end.state == NodeState::Recovering);
     ensure!(!is_recovering, "the node is recovering, so the output may lack messages");
     Ok(())
+}
+
+fn describe_refusal(error: &nuhaven_client::Error) -> anyhow::Error {
+    anyhow!("{error}; pass --accept-gap to continue after the gap")
 }
 
 /// Flushes standard output if the next event has not arrived yet.

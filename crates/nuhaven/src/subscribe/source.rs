@@ -68,6 +68,9 @@ impl Source {
                 _ => select_entries(&collect_responses(&clients, count, count_records).await?, count),
             };
             range.skip_through(&start);
+            if record_count > 0 {
+                range.pruned.narrow_filter(&options.filter)?;
+            }
         }
         let (client, checkpoint) = (clients[0].clone(), std::mem::take(&mut range.end));
         let end = (!follow).then_some(LogEnd { client, state: NodeState::Ready, checkpoint });
@@ -93,8 +96,12 @@ impl Source {
             }
             (Some(checkpoint), _) => checkpoint,
             (None, Some(record_count)) => {
-                let (checkpoint, log) =
+                let (mut checkpoint, log) =
                     get_start_checkpoint(clients, record_count, &options.filter, with_aliases, follow).await?;
+                // The node has accepted the filter, and the start is past other records.
+                if record_count > 0 {
+                    checkpoint.narrow_filter(&options.filter)?;
+                }
                 counted_log = Some(log);
                 checkpoint
             }

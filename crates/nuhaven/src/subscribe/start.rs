@@ -131,7 +131,11 @@ async fn select_response<T>(mut responses: impl Stream<Item = Result<(Status, T)
 }
 
 pub async fn warn_if_incomplete(client: &Client) -> Result<()> {
-    print_incomplete_warning(client.get_status().await?.state);
+    let Status { state, lag_ms, .. } = client.get_status().await?;
+    if state == NodeState::Ready && !SubscriptionOptions::default().is_healthy(state, lag_ms) {
+        print_diagnostic!("warning: the node's log may be incomplete (lag {lag_ms} ms)");
+    }
+    print_incomplete_warning(state);
     Ok(())
 }
 

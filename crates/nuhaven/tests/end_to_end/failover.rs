@@ -130,3 +130,39 @@ fn invalid_and_foreign_checkpoints_are_refused_and_kept() {
         assert_eq!(fs::read_to_string(&path).unwrap(), content);
     }
 }
+
+#[test]
+fn subscriber_loses_no_update_and_does_not_hang_after_all_nodes_are_restored_from_backups() {
+    let mut testnet = Testnet::start(3);
+    let restart_nodes = |testnet: &mut Testnet, script: &str| {
+        testnet.supervisor.send_signal(Signal::INT);
+        testnet.supervisor.wait_for_exit();
+        testnet.spawn_script(&format!("for node in testnet/node-*; do {script}; done")).expect_success();
+        testnet.restart_supervisor();
+    };
+    let publish_messages = |testnet: &Testnet| [0, 1, 2].map(|index| testnet.publish_message(index, b"update"));
+    publish_messages(&testnet);
+    (0..3).for_each(|index| drop(testnet.wait_for_deliveries(index, 3)));
+    restart_nodes(&mut testnet, "cp -a $node/data $node/backup");
+    publish_messages(&testnet);
+    let subscriber = testnet.spawn_client(2, "subscribe --checkpoint feed.checkpoint");
+    let read_checkpoint = || fs::read_to_string(testnet.resolve_path("feed.checkpoint")).unwrap_or_default();
+    wait_until("each sender has a mark", || read_checkpoint().matches("ancestors").count() == 3);
+    let checkpoint = read_checkpoint();
+    drop(subscriber);
+
+    restart_nodes(&mut testnet, "rm -r $node/data; mv $node/backup $node/data");
+    let expected_ids = publish_messages(&testnet);
+    (0..3).for_each(|index| drop(testnet.wait_for_deliveries(index, 6)));
+    let spawn_subscriber = |index: usize, options: &str| {
+        fs::write(testnet.resolve_path(&format!("{index}.checkpoint")), &checkpoint).unwrap();
+        testnet.spawn_client(2, &format!("subscribe --json --checkpoint {index}.checkpoint {options}"))
+    };
+    let options = [&select_node(1), "--no-follow", "--accept-gap --limit 6", "--accept-gap --no-follow"];
+    let [first, second, accepting @ ..] = [0, 1, 2, 3].map(|index| spawn_subscriber(index, options[index]));
+    [first, second].into_iter().for_each(|subscriber| subscriber.expect_failure("restored from backups"));
+    for subscriber in accepting {
+        let ids = subscriber.expect_success().read_fields("id");
+        assert!(expected_ids.iter().all(|id| ids.contains(id)), "{ids:?}");
+    }
+}

@@ -99,6 +99,34 @@ fn checkpoint_is_not_saved_after_one_failed_sync() {
 }
 
 #[test]
+fn error_or_signal_at_every_system_call_loses_no_record() {
+    let (testnet, ids) = start_with_messages(10);
+    for options in ["", "--confirmations 1 --since 2020-01-01T00:00:00Z"] {
+        let command = format!("nuhaven {ARGUMENTS} {options} {} >> feed", select_node(0));
+        for call in ["recvfrom", "write", "fdatasync", "fsync", "/^rename"] {
+            for fault in ["error=EIO", "signal=TERM", "signal=KILL"] {
+                for call_number in 1.. {
+                    let tracer = format!("strace -o trace -e trace={call} -e inject={call}:{fault}:when={call_number}");
+                    testnet.spawn_script(&format!("{tracer} {command}")).wait_for_exit();
+                    testnet.spawn_script(&command).expect_success();
+                    let mut printed_ids = read_ids(fs::File::open(testnet.resolve_path("feed")).unwrap(), usize::MAX);
+                    // Only SIGTERM promises no repeat.
+                    let mut unique_ids = std::collections::BTreeSet::new();
+                    printed_ids.retain(|id| fault == "signal=TERM" || unique_ids.insert(id.clone()));
+                    assert_eq!(printed_ids, ids, "{tracer} {command}");
+                    testnet.spawn_script("rm feed file").expect_success();
+                    let trace = fs::read_to_string(testnet.resolve_path("trace")).unwrap();
+                    if !["(INJECTED)", "SIGTERM", "SIGKILL"].iter().any(|sign| trace.contains(sign)) {
+                        assert!(call_number > 1, "{tracer} has injected nothing");
+                        break;
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn output_file_at_offset_0_keeps_its_records() {
     let (testnet, ids) = start_with_messages(10);
     for options in ["--limit 2", "--since 2h", "--limit 2 --exec cat", ""] {

@@ -99,6 +99,8 @@ pub enum Decision {
     /// The node has not sent the record [`TIMEOUT_TICKS`] after the others.
     Overdue {
         key: Key,
+        /// Whether its stream has ended since. The next one starts after the decided records.
+        is_interrupted: bool,
         node_index: usize,
     },
     /// The node exceeds [`Limits::range_count`], and must not be read any more.
@@ -134,6 +136,8 @@ struct Node {
     awaited: AwaitedRecords,
     /// The lowest signed time of its records in the previous and the current period of [`TIMEOUT_TICKS`].
     oldest_timestamps: [u64; 2],
+    /// The tick at which its stream was opened.
+    stream_tick: u64,
     is_restarting: bool,
     is_removed: bool,
 }
@@ -186,6 +190,7 @@ impl Tally {
             window: Window::new(limits.record_count),
             awaited: AwaitedRecords::default(),
             oldest_timestamps: [u64::MAX; 2],
+            stream_tick: 0,
             is_restarting: false,
             is_removed: false,
         };
@@ -243,6 +248,7 @@ impl Tally {
     pub fn restart_stream(&mut self, node_index: usize) {
         let node = &mut self.nodes[node_index];
         node.window.restart_stream();
+        node.stream_tick = self.tick;
         (node.statements.stream_number, node.is_restarting) = (node.statements.stream_number + 1, false);
     }
 
@@ -261,8 +267,9 @@ impl Tally {
             if self.tick.is_multiple_of(TIMEOUT_TICKS) {
                 node.oldest_timestamps = [node.oldest_timestamps[1], u64::MAX];
             }
-            self.decisions
-                .extend(node.awaited.take_overdue(self.tick).map(|key| Decision::Overdue { key, node_index }));
+            let is_interrupted = node.stream_tick + TIMEOUT_TICKS >= self.tick;
+            let overdue_key = node.awaited.take_overdue(self.tick);
+            self.decisions.extend(overdue_key.map(|key| Decision::Overdue { key, is_interrupted, node_index }));
             if node.window.handle_tick() {
                 self.request_restart(node_index);
             }
@@ -274,9 +281,13 @@ impl Tally {
     fn add_record(&mut self, node_index: usize, record: Record) -> Key {
         let Record { id, timestamp_micros, mut cited_keys, notes, delivery } = record;
         let (key, node) = ((delivery.sender_id, delivery.seq), &mut self.nodes[node_index]);
-        node.oldest_timestamps[1] = node.oldest_timestamps[1].min(timestamp_micros);
         node.awaited.remove_range(key..=key);
         let stream_number = node.statements.stream_number;
+        // A repeat within one stream shows no backlog.
+        let is_sent_again = node.statements.votes.get(&key).is_some_and(|vote| vote.stream_number != stream_number);
+        if is_sent_again || key.1 > node.statements.get_last_seq(key.0) {
+            node.oldest_timestamps[1] = node.oldest_timestamps[1].min(timestamp_micros);
+        }
         if let Some(vote) = node.statements.votes.get_mut(&key) {
             vote.stream_number = stream_number;
         } else if self.is_new(node_index, key) && self.reserve_slot(node_index, key, &cited_keys) {

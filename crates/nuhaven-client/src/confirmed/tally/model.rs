@@ -299,9 +299,9 @@ impl Model {
     fn check_delivery(&mut self, delivery: &Delivery) -> Key {
         let key = (delivery.sender_id, delivery.seq);
         let update = self.history.iter().find(|update| update.key == key && update.is_match).expect("it is a match");
-        // Only while an honest node is overdue can a liar make a link unverified.
+        // Only while an honest node is overdue or paused can a liar make a link unverified.
         let mut restored = delivery.clone();
-        if self.has_timeouts || !self.has_confirmations(key) {
+        if self.has_timeouts || !self.has_confirmations(key) || self.limits.record_count < UPDATE_COUNT {
             restored.links.append(&mut restored.unverified_links);
         }
         assert_eq!(restored, update.create_record().delivery);

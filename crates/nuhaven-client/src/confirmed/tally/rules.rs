@@ -8,6 +8,9 @@ use nuhaven_proto::types::MessageId;
 use super::statements::{Notes, Stance, Vote};
 use super::{Decision, Key, Stall, TIMEOUT_TICKS, Tally, get_chain, get_chain_end};
 
+/// The wait for equal [`Notes`]: 2 s, in which an update reaches every node. Nothing extends it, because `K` nodes have the record.
+const NOTES_TIMEOUT_TICKS: u64 = TIMEOUT_TICKS / 5;
+
 impl Tally {
     /// Advances the checkpoint in the chain of `key` as far as `K` nodes have no match in it.
     fn skip_absent(&mut self, key: Key) {
@@ -81,6 +84,9 @@ impl Tally {
                 self.decide_gap(key, &stances);
             } else {
                 self.start_stall(key);
+                for index in silent_indexes.into_iter().filter(|_| vote_count > 0) {
+                    self.nodes[index].awaited.insert(self.tick, key);
+                }
             }
         } else if can_unblock {
             self.unblock_chain(key);
@@ -113,7 +119,9 @@ impl Tally {
             }
             return false;
         }
-        let Some(notes) = self.select_notes(&votes, self.count_awaited_nodes(key, stances)) else {
+        let is_due = self.stalls.get(&key.0).is_some_and(|stall| self.tick >= stall.tick + NOTES_TIMEOUT_TICKS);
+        let awaited_count = if is_due { 0 } else { self.count_awaited_nodes(key, stances) };
+        let Some(notes) = self.select_notes(&votes, awaited_count) else {
             self.start_stall(key);
             return false;
         };

@@ -63,20 +63,51 @@ fn disputed_gap_waits_for_a_node_with_a_backlog_but_not_for_one_that_is_current(
         } else {
             Decision::Delivery(create_delivery(key))
         };
-        assert_eq!(take_decisions(&mut tally), [expected]);
+        let mut decisions = take_decisions(&mut tally);
+        decisions.retain(|decision| !matches!(decision, Decision::Overdue { node_index: 2, .. }));
+        assert_eq!(decisions, [expected]);
     }
 }
 
 #[test]
-fn omission_is_reported_although_the_node_reconnects() {
+fn omission_is_reported_and_distinguished_from_a_reconnection() {
+    for is_interrupted in [false, true] {
+        let (mut tally, key) = (create_tally(3), create_key(1, 0));
+        (0..2).for_each(|node_index| add_records(&mut tally, node_index, &[key]));
+        if is_interrupted {
+            tally.restart_stream(2);
+        }
+        (0..TIMEOUT_TICKS).for_each(|_| tally.handle_tick(START_MICROS));
+        let overdue = Decision::Overdue { key, is_interrupted, node_index: 2 };
+        assert_eq!(take_decisions(&mut tally), [Decision::Delivery(create_delivery(key)), overdue]);
+    }
+}
+
+#[test]
+fn backlog_of_a_third_node_does_not_delay_a_record_whose_notes_differ() {
     let (mut tally, key) = (create_tally(3), create_key(1, 0));
-    (0..2).for_each(|node_index| add_records(&mut tally, node_index, &[key]));
-    for _ in 0..TIMEOUT_TICKS {
-        tally.restart_stream(2);
+    let Statement::Record(mut record) = create_record(key, 0) else { unreachable!() };
+    record.notes.is_possible_duplicate = true;
+    tally.add_statement(0, Statement::Record(record));
+    add_records(&mut tally, 1, &[key]);
+    for tick in 0..TIMEOUT_TICKS / 5 {
+        add_records(&mut tally, 2, &[(5, tick)]);
         tally.handle_tick(START_MICROS);
     }
-    let expected = [Decision::Delivery(create_delivery(key)), Decision::Overdue { key, node_index: 2 }];
-    assert_eq!(take_decisions(&mut tally), expected);
+    let expected = Delivery { possible_duplicate: true, ..create_delivery(key) };
+    assert_eq!(take_decisions(&mut tally), [Decision::Delivery(expected)]);
+}
+
+#[test]
+fn repeats_of_an_old_record_do_not_extend_the_wait_for_a_node() {
+    let (mut tally, key) = (create_tally(3), create_key(1, 0));
+    tally.add_statement(0, create_gap(key, key));
+    add_records(&mut tally, 1, &[key]);
+    for _ in 0..2 * TIMEOUT_TICKS {
+        add_records(&mut tally, 2, &[(5, 1)]);
+        tally.handle_tick(START_MICROS);
+    }
+    assert!(take_decisions(&mut tally).contains(&Decision::Gap { first_seq: key.1, last: key }));
 }
 
 #[test]
