@@ -233,40 +233,44 @@ fn measure_queue(update_count: usize, size: usize) -> Result<()> {
     Ok(())
 }
 
-/// The times include the broadcast, so compare them with those of a plain update.
+/// The times include the broadcast, so compare them with those of the same requests without `derive`.
 fn measure_alerts(alert_count: usize, size: usize) -> Result<()> {
     let mut network = Network::create(4)?;
     network.start("/readyz")?;
     for (node, prefix) in network.nodes.iter().zip(["own", "other"]) {
         let start = Instant::now();
         for indexes in Vec::from_iter(0..alert_count).chunks(2000) {
-            node.publish_alerts(indexes.iter().map(|index| format_alert(&format!("{prefix}-{index}"), "", size)))?;
+            let alerts = indexes.iter().map(|index| format_alert(&format!("{prefix}-{index}"), "", size));
+            node.publish_alerts(alerts, true)?;
         }
         println!("{alert_count} {prefix} alerts in batches: {:.2?}", start.elapsed());
     }
-    let time_revisions = |node: &Node, prefix: &str, count: usize| {
-        let durations = (0..count).map(|_| {
-            let (start, reference) = (Instant::now(), format!("{prefix}-{}", rand::random_range(0..alert_count)));
-            node.publish_alerts([format_alert(&rand::random::<u64>().to_string(), &reference, size)])?;
-            Ok(start.elapsed())
+    let time_revisions = |node: &Node, prefix: &str, (request_count, line_count): (usize, usize), should_derive| {
+        let durations = (0..request_count).map(|_| {
+            let references = (0..line_count).map(|_| format!("{prefix}-{}", rand::random_range(0..alert_count)));
+            let alerts = references.map(|reference| format_alert(&rand::random::<u64>().to_string(), &reference, size));
+            let start = Instant::now();
+            node.publish_alerts(alerts, should_derive).map(|()| start.elapsed())
         });
-        print_percentiles(&format!("{count} revisions of {prefix} alerts"), durations.collect::<Result<_>>()?);
-        anyhow::Ok(())
+        let name = format!("{request_count} x {line_count} revisions of {prefix} alerts, derive={should_derive}");
+        durations.collect::<Result<_>>().map(|durations| print_percentiles(&name, durations))
     };
     let node = &network.nodes[0];
-    time_request("plain update", || node.publish(size, 10_000).map(|()| String::new()))?;
-    ["own", "other", "unknown"].into_iter().try_for_each(|prefix| time_revisions(node, prefix, 200))?;
+    for counts in [(200, 1), (5, 1000)] {
+        time_revisions(node, "own", counts, false)?;
+        ["own", "other", "unknown"].into_iter().try_for_each(|prefix| time_revisions(node, prefix, counts, true))?;
+    }
     println!("resident {:.1} MB", node.read_metric("process_resident_memory_bytes")? / 1e6);
     for name in ["cap.atom", "current.geojson"] {
         let start = Instant::now();
-        let feed_size = node.get_text(&format!("/v1/feeds/{name}?sender=node-0000"))?.len();
+        let feed_size = node.get_text(&format!("/v1/feeds/{name}?sender=node-0001"))?.len();
         println!("{name}: {:.1} MB in {:.2?}", feed_size as f64 / 1e6, start.elapsed());
     }
-    println!("at a member without alerts:");
-    [1, 200].into_iter().try_for_each(|count| time_revisions(&network.nodes[2], "other", count))?;
+    println!("at a member without alerts, and then after a restart:");
+    time_revisions(&network.nodes[2], "other", (1, 1), true)?;
     network.nodes[0].stop_process();
     network.start("/readyz")?;
-    [1, 200].into_iter().try_for_each(|count| time_revisions(&network.nodes[0], "own", count))
+    time_revisions(&network.nodes[0], "own", (1, 1), true)
 }
 
 /// Returns an `Update` of `reference`, or an `Alert` if that is empty, of about `size` bytes.
@@ -400,12 +404,12 @@ impl Node {
         Ok(())
     }
 
-    fn publish_alerts(&self, alerts: impl IntoIterator<Item = String>) -> Result<()> {
+    fn publish_alerts(&self, alerts: impl IntoIterator<Item = String>, should_derive: bool) -> Result<()> {
         let lines = alerts.into_iter().map(|alert| {
             let payload = base64_simd::STANDARD.encode_to_string(alert);
             format!(
                 "{}\n",
-                serde_json::json!({"payload": payload, "content_type": "application/cap+xml", "derive": true})
+                serde_json::json!({"payload": payload, "content_type": "application/cap+xml", "derive": should_derive})
             )
         });
         let request = self.client.post(self.config.get_api_url() + "/v1/batches").bearer_auth(&self.token);
