@@ -53,7 +53,7 @@ An alert whose area has only geocodes gets no `bbox`, even if another of its are
 
 ## Exact rules
 
-The [manual](../docs/formats.md) has the summary.
+The [manual](../docs/formats.md) has the summary. The rules for references below are those of 0.9.0, which [A1](bug-A1-revision-hides-live-alert.md) and [A2](bug-A2-derivation-scans-the-log.md) have replaced.
 
 The node checks the elements, their counts and fixed values, times, references and shapes. It accepts any order of elements, any namespace prefix, times with `Z`,
 empty polygons, and extensions in other namespaces. It does not verify an XML signature, or that the member may speak for the alert's `<sender>`.

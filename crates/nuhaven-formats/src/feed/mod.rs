@@ -13,7 +13,7 @@ use nuhaven_proto::message::{BoundingBox, Priority};
 
 use crate::{Document, FormatError, cap::Alert};
 
-/// Real alerts and maps compress by a factor of up to about 20, and a circle's polygon takes 45 times its bytes.
+/// It leaves room for indented maps, and for circles, whose polygons take 45 times their bytes.
 pub const MAX_EXPANSION_FACTOR: usize = 64;
 const SIZE_NOTICE: &str = "the document is too large for this feed; read the message itself";
 

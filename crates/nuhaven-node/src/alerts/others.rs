@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 use nuhaven_formats::cap::AlertName;
 use nuhaven_proto::types::{MemberId, MessageId};
 
-/// They take about 25 MB.
+/// Each takes 64 bytes, and the overhead of its containers.
 pub const MAX_ALERT_COUNT: usize = 1 << 18;
 /// One eviction removes this fraction of a sender's alerts, because finding that sender visits all.
 const EVICTION_DIVISOR: usize = 8;
