@@ -66,8 +66,8 @@ testPage("removes a block that expires before its alert", async (page) => {
   const row = await openState(page, "subject=partly-expired");
   const expires = new Date(Date.now() + 5000).toISOString().replace(/\..*/, "-00:00");
   const blocks = [
-    { ...SMOKE, ...PENRITH },
     { ...EVACUATION, ...YELLOW_ROCK, expires },
+    { ...SMOKE, ...PENRITH },
   ];
   await localNode.publishUpdate("subject=partly-expired", createAlert("partly-expired", blocks), CAP_TYPE);
   await row.getByText("No action is needed.").waitFor();
