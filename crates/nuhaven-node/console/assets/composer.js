@@ -226,7 +226,7 @@ async function publishMessage(content, links) {
     // These statuses prove that this request published nothing. They say nothing about an earlier request.
     if (error instanceof ApiError && (error.status < 500 || error.status === 503))
       draft.isOutcomeUnknown = wasOutcomeUnknown;
-    if (isKeyReused(error)) replaceIdempotencyKey();
+    if (isKeyReused(error) || hasErrorCode(error, "deleted")) replaceIdempotencyKey();
     throw error;
   }
 }
@@ -240,6 +240,9 @@ function isKeyReused(error) {
 function describeFailure(error) {
   if (isKeyReused(error)) {
     return "This node has accepted the version before your edit, which is in the outbox or already sent. Press Publish again to send this one as a separate update.";
+  }
+  if (hasErrorCode(error, "deleted")) {
+    return "Not published: this update was discarded from the outbox. Press Publish again to send it as a new update.";
   }
   return `${draft.isOutcomeUnknown ? "No confirmation" : "Not published"}: ${describeError(error)}`;
 }

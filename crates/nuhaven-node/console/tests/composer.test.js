@@ -179,6 +179,25 @@ testPage("queues, cites and discards updates on a node that restarted while cut 
   assert.deepEqual(await localNode.findDeliveries(mistake), []);
 });
 
+testPage("stops retrying an unconfirmed update that was discarded", async (page) => {
+  const [report, reply] = ["Crew 4 is on site.", "Crew 4 returns to base."];
+  await restartCutOff();
+  await submitText(page, report);
+  await getButton(getOutboxRow(page, "Queued", report), "Reply").click();
+  await submitWithoutResponse(page, reply);
+  await getButton(getOutboxRow(page, "Queued", report), "Discard").click();
+  await getOutboxRow(page, "Queued", report).waitFor({ state: "detached" });
+  // The reply fails, and the node can then rule out that it was sent.
+  await repairTestnet();
+  await getButton(getOutboxRow(page, "Failed", reply), "Discard").click();
+  await getOutboxRow(page, "Failed", reply).waitFor({ state: "detached" });
+  await page.locator("#publish").click();
+  await page.locator("#publish-result", { hasText: "this update was discarded from the outbox" }).waitFor();
+  assert.equal(await page.locator("#outcome-warning").textContent(), "");
+  const [request] = await Promise.all([page.waitForRequest(/v1\/messages\?/), page.locator("#publish").click()]);
+  assert.doesNotMatch(request.url(), /first_attempt/);
+});
+
 testPage("keeps the text of a queued update that the node lost with its disk", async (page) => {
   const text = "Crew 7 needs fuel.";
   await restartCutOff();
