@@ -170,3 +170,17 @@ fn concurrent_siblings_are_all_current() {
     });
     assert_eq!(list_subjects(node).len(), 16);
 }
+
+/// The current state keeps no cancellations.
+#[test]
+#[should_panic(expected = "the cancelled alert is current again")]
+fn known_issue_alert_that_is_replayed_after_its_cancellation_is_pruned_stays_ended() {
+    let mut network = Network::start(2, set_minimal_age);
+    publish_alert(&network.nodes[0], ALERT, "");
+    publish_alert(&network.nodes[0], &create_revision("flood-2", "Cancel", &["flood-1"]), "");
+    wait_until_pruned(&network.nodes[0]);
+    stop_and_extend_retention(&mut network.nodes[0]);
+    network.start_stopped_nodes();
+    publish_alert(&network.nodes[0], ALERT, "");
+    assert!(list_subjects(&network.nodes[0]).is_empty(), "the cancelled alert is current again");
+}
