@@ -6,7 +6,7 @@ use nuhaven_formats::{CAP_MEDIA_TYPE, GEOJSON_MEDIA_TYPE};
 use reqwest::blocking::RequestBuilder;
 use serde_json::Value;
 
-use crate::network::{Network, Node, RequestExt};
+use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::wait_for_outcome;
 
 pub const ALERT: &str = include_str!("../../../nuhaven-formats/tests/samples/flood.cap");
@@ -40,6 +40,12 @@ pub fn publish_alert(node: &Node, alert: &str, query: &str) -> (Delivery, Vec<St
     (read_record(node, &receipt.id), receipt.warnings)
 }
 
+/// A request waits only briefly for the index of other members' alerts.
+pub fn wait_until_indexed(node: &Node, identifier: &str) {
+    let acknowledgement = create_revision("ack", "Ack", &[identifier]);
+    wait_until("a link to the alert", || publish_alert(node, &acknowledgement, "").1.is_empty());
+}
+
 #[test]
 fn revisions_keep_the_subject_and_cite_the_alerts_that_they_reference() {
     let network = Network::start(2, |_| {});
@@ -64,7 +70,7 @@ fn alert_of_another_member_is_cited_but_never_selects_the_subject() {
     let network = Network::start(2, |_| {});
     let (node, other_node) = (&network.nodes[0], &network.nodes[1]);
     let (foreign, _) = publish_alert(other_node, ALERT, "subject=road/9");
-    node.wait_for_delivery(&foreign.id);
+    wait_until_indexed(node, "flood-1");
     let (first, warnings) = publish_alert(node, &create_revision("flood-2", "Cancel", &["flood-1"]), "");
     assert_eq!((first.links, first.attributes.subject.unwrap()), (vec![foreign.id], SUBJECT.replace('1', "2")));
     assert!(warnings.concat().contains("ends nothing"), "{warnings:?}");

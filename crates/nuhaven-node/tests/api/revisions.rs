@@ -5,7 +5,7 @@ use nuhaven_formats::CAP_MEDIA_TYPE;
 use reqwest::blocking::RequestBuilder;
 
 use crate::current_state::{publish_update, set_minimal_age, stop_and_extend_retention, wait_until_pruned};
-use crate::documents::{ALERT, create_request, create_revision, publish_alert};
+use crate::documents::{ALERT, create_request, create_revision, publish_alert, wait_until_indexed};
 use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::{create_delete_request, list_receipts, start_recovering_node, wait_for_outcome};
 
@@ -136,6 +136,7 @@ fn pruning_changes_neither_a_subject_nor_a_retry() {
     network.nodes.iter_mut().for_each(stop_and_extend_retention);
     network.start_stopped_nodes();
     let node = &network.nodes[0];
+    wait_until_indexed(node, "storm-1");
     let (replay, warnings) = publish_alert(node, ALERT, "");
     assert!(replay.attributes.subject.is_none() && warnings.concat().contains("supersedes"), "{warnings:?}");
     let (cancellation, _) = publish_alert(node, &create_revision("flood-4", "Cancel", &["storm-1", "flood-3"]), "");
