@@ -1,6 +1,7 @@
 //! Follows the current state of one node through its restarts, gaps and disk losses.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
 use jiff::Timestamp;
@@ -14,6 +15,9 @@ use crate::publish::compute_retry_delay;
 use crate::stream::open_stream;
 use crate::types::{Delivery, Heartbeat, Progress, StreamLine};
 use crate::{Client, DeliveryStream, Error, Result, StreamOptions, SubscriptionOptions};
+
+/// A node of release 0.9.0 reports no revocation, so the follower reads the state again after each change of the roster.
+const ROSTER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub enum StateEvent {
@@ -54,6 +58,9 @@ struct Follower {
     incompleteness: Option<String>,
     /// A time of the node's clock, by which entries expire, and when it was received.
     node_time: Option<(Timestamp, Instant)>,
+    /// The node had at least this version when it answered the last query of the state.
+    roster_version: u16,
+    roster_check_time: Instant,
 }
 
 impl Client {
@@ -71,6 +78,8 @@ impl Client {
             failure_count: 0,
             incompleteness: None,
             node_time: None,
+            roster_version: 0,
+            roster_check_time: Instant::now() + ROSTER_CHECK_INTERVAL,
         };
         stream::try_unfold(follower, async |mut follower| Ok(Some((follower.read_event().await?, follower)))).boxed()
     }
@@ -105,9 +114,9 @@ impl Follower {
             Phase::Reading { .. } => None,
             Phase::Following { cursor, .. } => Some(std::mem::take(cursor)),
         };
-        let is_cursor_lost = error
-            .problem()
-            .is_some_and(|problem| ["state_outdated", "pruned", "unknown_history"].contains(&problem.code.as_str()));
+        let is_cursor_lost = error.problem().is_some_and(|problem| {
+            ["state_outdated", "pruned", "unknown_history", "malformed_cursor"].contains(&problem.code.as_str())
+        });
         if !(is_cursor_lost || error.is_transient() || error.is_missing_proxy_route()) {
             return Err(error);
         }
@@ -141,6 +150,7 @@ impl Follower {
                     None => {
                         let StreamOptions { silence_timeout, .. } = StreamOptions::without_follow();
                         let options = StreamOptions { silence_timeout, ..self.options.clone() };
+                        self.roster_version = self.client.get_status().await?.roster_version;
                         let state = self.client.read_state(&options, false).await?;
                         self.record_node_time(&state.entries);
                         self.incompleteness = state.incomplete_senders.to_warning();
@@ -162,6 +172,13 @@ impl Follower {
                     None
                 }
             }),
+            Phase::Following { .. } if Instant::now() >= self.roster_check_time => {
+                if self.client.get_status().await?.roster_version != self.roster_version {
+                    self.phase = Phase::Disconnected(None);
+                }
+                self.roster_check_time = Instant::now() + ROSTER_CHECK_INTERVAL;
+                Ok(None)
+            }
             Phase::Following { records, cursor } => {
                 let line = records.next_event().await?.ok_or(Error::StreamClosed)?;
                 self.failure_count = 0;

@@ -19,6 +19,8 @@ use crate::verify::Verifier;
 
 /// Computing the lag takes time linear in the number of chains.
 const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A search for a link takes time linear in the number of entries.
+const LINK_SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct CurrentState {
     member_id: MemberId,
@@ -33,6 +35,8 @@ pub struct CurrentState {
     fetch: Fetch,
     server: Server,
     lag_timer: Timer,
+    /// The number of the queued update whose links were last searched, and when.
+    link_search: Option<(u64, Duration)>,
 }
 
 fn get_versions(rosters: &RosterHistory) -> (RosterHash, Option<u16>) {
@@ -62,6 +66,7 @@ impl CurrentState {
             fetch,
             server,
             lag_timer,
+            link_search: None,
         }
     }
 
@@ -93,6 +98,14 @@ impl CurrentState {
     /// Returns whether an id that the store lacks may name an entry that this node has yet to fetch.
     pub fn poll_fetching(&self) -> bool {
         !self.gap_barrier.poll_passed(self.store.as_ref()) || self.store.is_fetching()
+    }
+
+    /// Returns whether the queued update `number` may search for its links again.
+    pub fn poll_link_search(&mut self, now: Duration, number: u64) -> bool {
+        let is_due =
+            self.link_search.is_none_or(|(searched, time)| searched != number || now >= time + LINK_SEARCH_INTERVAL);
+        self.link_search = if is_due { Some((number, now)) } else { self.link_search };
+        is_due
     }
 
     pub fn find_by_id(&self, id: MessageId) -> Option<MessageRef> {

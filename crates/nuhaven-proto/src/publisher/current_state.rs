@@ -40,9 +40,17 @@ impl Publisher {
         if self.voting_time < accepted_at + STALL_TIMEOUT { Ok(None) } else { Err(FailureCause::StateIncomplete) }
     }
 
-    /// Resolves the links of a queued update to entries whose records are pruned. Returns whether it has found one.
-    pub(super) fn resolve_entry_links(&mut self, context: &mut Context<'_>, number: Number) -> bool {
-        let (Some(state), Some(request)) = (&context.state, self.outbox.get(number).request()) else { return false };
+    /// Resolves the links of a queued update to entries whose records are pruned. Returns whether it has found one, unless
+    /// a fetch may still supply one.
+    pub(super) fn poll_entry_links(&mut self, context: &mut Context<'_>, number: Number) -> Poll<bool> {
+        let (Some(state), Some(request)) = (&mut context.state, self.outbox.get(number).request()) else {
+            return Poll::Ready(false);
+        };
+        // A fetch that has ended before the search has supplied its entries.
+        let is_fetching = state.poll_fetching();
+        if is_fetching && !state.poll_link_search(context.now.monotonic, number) {
+            return Poll::Pending;
+        }
         let mut links = request.links.clone();
         for link in links.iter_mut().filter(|link| link.update.is_none()) {
             link.update = state.find_by_id(link.id);
@@ -52,7 +60,7 @@ impl Publisher {
             let body = Body::Unsigned(Box::new(Request { links, ..request.clone() }));
             self.outbox.modify(context.log, number, |update| update.body = body);
         }
-        has_found
+        if is_fetching && !has_found { Poll::Pending } else { Poll::Ready(has_found) }
     }
 
     /// Decides whether a revocation keeps the update of `original` out of the state. A reinstatement needs a new key.

@@ -92,9 +92,11 @@ impl Publisher {
         let links = match unknown_link {
             // It may name an update that this node has yet to get back from its peers.
             Some(_) if !self.is_history_known || context.is_recovering => return false,
-            Some(_) if context.poll_state_fetching() => self.limit_state_wait(accepted_at.unwrap_or_default()),
-            Some(_) if self.resolve_entry_links(context, number) => return true,
-            Some(id) => Err(FailureCause::UnknownLink(id)),
+            Some(id) => match self.poll_entry_links(context, number) {
+                Poll::Pending => self.limit_state_wait(accepted_at.unwrap_or_default()),
+                Poll::Ready(true) => return true,
+                Poll::Ready(false) => Err(FailureCause::UnknownLink(id)),
+            },
             None => match self.poll_share(context, &request) {
                 Poll::Pending => self.limit_state_wait(accepted_at.unwrap_or_default()),
                 Poll::Ready(result) => {

@@ -35,7 +35,7 @@ impl Entries {
     }
 
     /// In ascending order.
-    pub fn iter_range(&self, range: impl RangeBounds<Seq>) -> impl Iterator<Item = &IndexEntry> {
+    pub fn iter_range(&self, range: impl RangeBounds<Seq>) -> impl DoubleEndedIterator<Item = &IndexEntry> {
         self.indexes.range(range).map(|(_, &index)| &self.slab[index as usize])
     }
 

@@ -110,7 +110,7 @@ impl CurrentState {
     pub fn run_job(&self, job: StateJob, unix_micros: u64) -> StateJobResult {
         match job {
             StateJob::Answer(StateRequest::List(ranges)) => {
-                StateJobResult::Answered(self.list_ranges(&ranges).ok().map(StateReply::Listings))
+                StateJobResult::Answered(self.list_ranges(&ranges, unix_micros).ok().map(StateReply::Listings))
             }
             StateJob::Answer(StateRequest::Pull(references)) => {
                 StateJobResult::Answered(Some(StateReply::Messages(self.read_originals(&references))))
@@ -137,7 +137,7 @@ impl CurrentState {
         StateJobResult::Applied
     }
 
-    fn list_ranges(&self, ranges: &[MissingRange]) -> Result<Vec<Option<Listing>>, ReadError> {
+    fn list_ranges(&self, ranges: &[MissingRange], unix_micros: u64) -> Result<Vec<Option<Listing>>, ReadError> {
         // This precedes the application of the log, so that the table has come at least as far.
         let has_reached = |range: &MissingRange| {
             // A gap over carriers may record none of their originals. The requester's last carrier then stands for `min_end`.
@@ -161,7 +161,14 @@ impl CurrentState {
                 rosters.current().roster().get_active(sender)?;
                 let (completeness, table) =
                     (table.get_status(sender).get_completeness(first), table.senders.get(&sender));
+                // The peers have deleted the own entries that had expired at the last own update, and listing those would
+                // contest the range. If one listing decides, it contests nothing, and this node's clock must omit nothing.
+                let can_contest =
+                    sender == self.member_id && rosters.current().roster().thresholds.feedback_threshold > 1;
+                let expired_micros =
+                    table.filter(|_| can_contest).map(|table| table.last_timestamp_micros.min(unix_micros));
                 let entries = table.into_iter().flat_map(|table| table.entries.iter_range(first..=range.last));
+                let entries = entries.filter(|entry| Some(entry.expires_micros) > expired_micros);
                 let entries =
                     entries.map(|entry| ListedEntry { seq: entry.seq, id: entry.id, size: entry.message_size });
                 let entries = entries.take(get_listing_size(ranges.len())).collect();

@@ -18,7 +18,7 @@ use super::missing::FetchProgress;
 use super::overlay::Overlay;
 use super::transitions::Transitions;
 use crate::Filter;
-use crate::index::terms::{Clause, Term, compute_type_and_time_terms};
+use crate::index::terms::{Clause, Term, compute_type_and_time_terms, find_timestamp_micros};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct IndexEntry {
@@ -48,6 +48,11 @@ pub struct Summary {
 impl Summary {
     pub fn new(header: &Header, values: &AttributeValues<'_>) -> Self {
         Self { priority: values.priority, bbox: values.bbox, terms: compute_type_and_time_terms(header) }
+    }
+
+    /// It is rounded down to a millisecond.
+    pub fn get_timestamp_micros(&self) -> u64 {
+        find_timestamp_micros(&self.terms).unwrap_or(0)
     }
 
     /// Returns whether every filter without a time range treats both alike.
@@ -140,6 +145,8 @@ pub struct SenderTable {
     pub fetch: Option<FetchProgress>,
     /// The last update with a subject that this process has applied.
     pub last_seq: Seq,
+    /// The timestamp of that update, or after a start that of the last entry.
+    pub last_timestamp_micros: u64,
     /// The first `seq` of each chain of carriers that has a gap.
     pub skipped_carrier_chains: BTreeSet<Seq>,
 }

@@ -53,7 +53,7 @@ impl Transaction<'_> {
         }
 
         let (has_room, table) = (self.has_room(sender, subject_hash, size), self.table.get_sender(sender));
-        table.last_seq = seq.max(table.last_seq);
+        (table.last_seq, table.last_timestamp_micros) = (seq.max(table.last_seq), header.timestamp_micros());
         let (previous, summary) = (table.find_entry(subject_hash), Summary::new(&header, &values));
         let is_excluded = table.is_revoked(seq) || !can_have_subject(seq);
         if previous.is_some_and(|previous| previous.seq > seq || is_excluded) {

@@ -49,6 +49,8 @@ impl Updater {
             for mark in [last_missing, last_partial] {
                 mark.take_if(|seq| !can_have_subject(*seq));
             }
+            let last_entry = sender_table.entries.iter_range(..).next_back();
+            sender_table.last_timestamp_micros = last_entry.map_or(0, |entry| entry.summary.get_timestamp_micros());
             sender_table.fetch = FetchProgress::new(reader, sender, sender_table.status);
         }
         for last in reader.shared.state.read().log.gap_floors.last_slots().filter(|_| cursor.position > 0) {

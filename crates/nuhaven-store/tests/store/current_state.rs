@@ -7,7 +7,7 @@ use nuhaven_proto::current_state::{
 };
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{AttributeValues, CarrierDraft, Content, Message};
-use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
+use nuhaven_proto::roster::{Budget, Member, Quota, Role, RosterHistory, SignedRoster};
 use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Storage};
 use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
 use nuhaven_store::*;
@@ -229,6 +229,40 @@ fn entry_is_deleted_only_if_it_has_expired_by_two_clocks() {
         deliver_with_notes(&mut store, &later, DeliveryNotes { delivered_at_micros, ..DeliveryNotes::default() });
         let expected = if is_kept { list_ids([&closure, &later]) } else { Vec::new() };
         assert_eq!(read_state(&state, 0), (expected, Vec::new()), "{sender} {timestamp_micros} {delivered_at_micros}");
+    }
+}
+
+#[test]
+fn own_listing_omits_the_expired_entries_that_the_peers_have_deleted() {
+    let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+    let messages = [(0, 1), (1, 500), (2, 500)].map(|(index, expires_micros)| {
+        let subject = index.to_string();
+        sign_update(
+            OWN_MEMBER.0,
+            index,
+            AttributeValues { expires_micros: Some(expires_micros), ..set_subject(&subject) },
+            10,
+        )
+    });
+    store.deliver_messages(&messages);
+    let range =
+        MissingRange { first: create_slot(OWN_MEMBER.0, 0), last: messages[2].header().slot().seq, min_end: Seq(0) };
+    let list_entry_ids = || match state.run_job(StateJob::Answer(StateRequest::List(vec![range])), 1000) {
+        StateJobResult::Answered(Some(StateReply::Listings(mut listings))) => {
+            Vec::from_iter(listings.remove(0).unwrap().entries.iter().map(|entry| entry.id))
+        }
+        _ => panic!("expected listings"),
+    };
+    for (voter_count, first_index) in [(10, 1), (1, 0)] {
+        let create_member = |index: u8| {
+            let (keys, address) = (NodeKey::from_seed([index; 32]).public_keys(), format!("member-{index}.invalid:1"));
+            let role = if index < voter_count { Role::Voter } else { Role::Observer };
+            Member { role, ..Member::new(format!("member-{index}"), keys, vec![address], Quota::DEFAULT) }
+        };
+        let roster =
+            SignedRoster::create_single_authority([0; 32], (0..10).map(create_member).collect(), Budget::DEFAULT);
+        EngineStateStore(state.clone(), drop).set_rosters(&RosterHistory::new(roster.unwrap(), &[]).unwrap());
+        assert_eq!(list_entry_ids(), list_ids(&messages[first_index..]), "{voter_count} voters");
     }
 }
 
