@@ -39,6 +39,7 @@ It found no loss or wrong order in the new rules, but four faults of progress:
 
 60,000 seeds then passed, and CI runs 3,000. `tally/tests.rs` has the times, late records and carriers, and `end_to_end/confirmations.rs` the fields, 410, the start and restarts with real nodes.
 The model replaces the earlier seeded test of the tally and the test of an honest gap; it covers their liars and their assertions.
+The test that a lag or a backlog restarts the omission timeout went with that rule, which was K26. A node that is 10 s behind now gets the warning "omits the record, or is behind". The model checks that a timely honest node never does.
 
 ## What the fix broke
 
@@ -46,6 +47,9 @@ A tester of the fix found two regressions (model-labelled).
 
 - Two honest nodes differed in `unverified_links`, and a liar that repeated an old record held that reply for good, because it counted as a node with a backlog. The wait for equal notes is now 2 s, and a repeat shows no backlog.
 - An honest node that restarted was said to omit the records that were decided meanwhile, for which its new stream never asks. That warning now says that it was disconnected, so a reconnection still suppresses none.
+- The same tester showed that a 503 with a `detail` of 90 MiB still took 1.2 GB. A problem document is now limited to 128 KiB, and a warning to 1 KiB.
+
+**Cost.** Replaying 30,000 records of 1 KiB from three nodes took 5.74, 5.84 and 5.65 s, and with release 0.9.0 5.48, 5.88 and 5.49 s: release builds, alternately, on four cores of a busy machine.
 
 ## What is left
 

@@ -24,6 +24,8 @@ const ROSTER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Exceeds the largest document, a full outbox whose updates have the most links. It bounds what a liar makes a client store.
 const MAX_BODY_SIZE: usize = 96 << 20;
+/// The text of a problem is logged and printed. It may quote a parameter, and a request's head has at most half of this.
+const MAX_PROBLEM_SIZE: usize = 128 << 10;
 
 /// A connection pool for the HTTP API of one node. Clones share the pool.
 #[derive(Clone, Debug)]
@@ -98,7 +100,7 @@ impl Client {
         let request = self.create_request(Method::GET, "/v1/checkpoint").query(&[parameter]);
         let (mut response, mut body) = (limit_duration(silence_timeout, send_request(request)).await?, Vec::new());
         while let Some(chunk) = limit_duration(silence_timeout, async { Ok(response.chunk().await?) }).await? {
-            append_chunk(&mut body, &chunk)?;
+            append_chunk(&mut body, &chunk, MAX_BODY_SIZE)?;
         }
         Ok(serde_json::from_slice(&body)?)
     }
@@ -110,7 +112,7 @@ impl Client {
     /// Returns the signed roster file of `version`, by default the current one.
     pub async fn get_roster_file(&self, version: Option<u16>) -> Result<Bytes> {
         let request = self.create_request(Method::GET, "/v1/roster/file").query(&[("version", version)]);
-        Ok(read_body(send_request(request.timeout(ROSTER_TIMEOUT)).await?).await?.into())
+        Ok(read_body(send_request(request.timeout(ROSTER_TIMEOUT)).await?, MAX_BODY_SIZE).await?.into())
     }
 
     /// Applies the content of a signed roster file and returns the node's current roster. Needs the admin scope.
@@ -246,7 +248,8 @@ pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response> {
         return Ok(response);
     }
     // A reverse proxy in front of the node sends errors that are not problem documents.
-    let problem = read_json(response).await.unwrap_or_else(|_| {
+    let body = read_body(response, MAX_PROBLEM_SIZE).await.unwrap_or_default();
+    let problem = serde_json::from_slice(&body).unwrap_or_else(|_| {
         let title = status.canonical_reason().unwrap_or_default().to_owned();
         Problem { status: status.as_u16(), detail: title.clone(), title, ..Problem::default() }
     });
@@ -254,20 +257,20 @@ pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response> {
 }
 
 pub(crate) async fn read_json<T: DeserializeOwned>(response: Response) -> Result<T> {
-    Ok(serde_json::from_slice(&read_body(response).await?)?)
+    Ok(serde_json::from_slice(&read_body(response, MAX_BODY_SIZE).await?)?)
 }
 
-async fn read_body(mut response: Response) -> Result<Vec<u8>> {
+async fn read_body(mut response: Response, max_size: usize) -> Result<Vec<u8>> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
-        append_chunk(&mut body, &chunk)?;
+        append_chunk(&mut body, &chunk, max_size)?;
     }
     Ok(body)
 }
 
-fn append_chunk(body: &mut Vec<u8>, chunk: &[u8]) -> Result<()> {
-    if body.len() + chunk.len() > MAX_BODY_SIZE {
-        return Err(Error::InvalidResponse(format!("its body exceeds max_body_size {MAX_BODY_SIZE}")));
+fn append_chunk(body: &mut Vec<u8>, chunk: &[u8], max_size: usize) -> Result<()> {
+    if body.len() + chunk.len() > max_size {
+        return Err(Error::InvalidResponse(format!("its body exceeds max_body_size {max_size}")));
     }
     body.extend_from_slice(chunk);
     Ok(())

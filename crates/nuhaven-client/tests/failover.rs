@@ -463,3 +463,10 @@ async fn batch_whose_connection_stalls_continues_in_smaller_requests() {
     let line_counts = line_counts.lock().unwrap();
     assert!(receipts.len() == 100 && line_counts[..2] == [100, 1] && line_counts.len() < 20, "{line_counts:?}");
 }
+
+#[tokio::test]
+async fn oversized_problem_document_is_replaced_by_its_status() {
+    let problem = Problem { status: 503, detail: "x".repeat(130 << 10), ..Problem::default() };
+    let node = MockNode::start(vec![Reply::Close(503, json!(problem).to_string())]).await;
+    assert_eq!(node.client.get_status().await.unwrap_err().to_string(), "Service Unavailable (HTTP 503)");
+}

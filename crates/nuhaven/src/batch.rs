@@ -5,8 +5,10 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::{fs::File, path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use nuhaven_client::types::{BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE, MessageState, Receipt};
-use nuhaven_client::{BatchError, BatchOptions, MAX_EXPANDED_SIZE, generate_idempotency_key};
+use nuhaven_client::types::{
+    BatchAnswer, BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE, MessageState, Problem, Receipt,
+};
+use nuhaven_client::{BatchError, BatchOptions, Error, MAX_EXPANDED_SIZE, generate_idempotency_key};
 
 use crate::connection::NodeArguments;
 use crate::output::{buffer_bytes, escape_line, flush_stdout, format_json, print_diagnostic};
@@ -55,17 +57,36 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
             update.idempotency_key.get_or_insert_with(|| format!("{prefix}/{line_number}"));
             update.first_attempt = update.first_attempt.take().or_else(|| first_attempt.clone());
         }
-        let (receipts, error) = match client.publish_batch(&mut updates, options).await {
-            Ok(receipts) => (receipts, None),
-            Err(BatchError { receipts, cause }) => (receipts, Some(cause)),
-        };
-        let printed = print_receipts(&line_numbers, &receipts, json);
-        if let Some(error) = error {
-            bail!("line {}: {error}; {retry_advice}", line_numbers[receipts.len()]);
+        let mut start = 0;
+        while start < updates.len() {
+            let (receipts, error) = match client.publish_batch(&mut updates[start..], options).await {
+                Ok(receipts) => (receipts, None),
+                Err(BatchError { receipts, cause }) => (receipts, Some(cause)),
+            };
+            let mut printed = print_receipts(&line_numbers[start..], &receipts, json);
+            start += receipts.len();
+            if let Some(error) = error {
+                let line_number = line_numbers[start];
+                let problem = match &error {
+                    Error::OutcomeUnknown { cause, .. } => cause.problem(),
+                    error => error.problem(),
+                };
+                match problem {
+                    // An operator has withdrawn the line since an earlier attempt.
+                    Some(problem) if problem.code == "deleted" => {
+                        printed = printed.and_then(|()| print_deletion(line_number, problem, json))
+                    }
+                    Some(problem) if problem.permanent => {
+                        bail!("line {line_number}: {error}; replace it by an empty line, and {retry_advice}")
+                    }
+                    _ => bail!("line {line_number}: {error}; {retry_advice}"),
+                }
+                start += 1;
+            }
+            // A closed standard output must not end the command successfully before it has published every line.
+            printed.map_err(|error| anyhow!("{error:#}; {retry_advice}"))?;
+            unsaved_count += receipts.iter().filter(|receipt| receipt.state != MessageState::Saved).count();
         }
-        // A closed standard output must not end the command successfully before it has published every line.
-        printed.map_err(|error| anyhow!("{error:#}; {retry_advice}"))?;
-        unsaved_count += receipts.iter().filter(|receipt| receipt.state != MessageState::Saved).count();
     }
     if unsaved_count > 0 && !no_wait {
         print_diagnostic!(
@@ -84,6 +105,14 @@ fn print_receipts(line_numbers: &[usize], receipts: &[Receipt], json: bool) -> R
         let text = if json { format_json(receipt)? } else { escape_line(&receipt.id) };
         buffer_bytes((text + "\n").as_bytes())?;
     }
+    flush_stdout()
+}
+
+/// Prints one line instead of the update's receipt.
+fn print_deletion(line_number: usize, problem: &Problem, json: bool) -> Result<()> {
+    print_diagnostic!("warning: line {line_number} was deleted from the outbox, and is not published");
+    let text = if json { format_json(&BatchAnswer::Refused { error: problem.clone() })? } else { "deleted".to_owned() };
+    buffer_bytes((text + "\n").as_bytes())?;
     flush_stdout()
 }
 

@@ -24,6 +24,8 @@ use crate::{Client, Error, RecordVerifier, Result, SignedRoster, StreamOptions, 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Twice the lag that a healthy node may have.
 const NODE_TIMEOUT: Duration = TICK_INTERVAL.saturating_mul(TIMEOUT_TICKS as u32);
+/// A warning may quote what a liar has sent.
+const MAX_WARNING_SIZE: usize = 1024;
 
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "most values are deliveries")]
@@ -372,7 +374,8 @@ impl ConfirmedSubscription {
         }
     }
 
-    fn add_warning(&mut self, index: usize, kind: WarningKind, text: String) {
+    fn add_warning(&mut self, index: usize, kind: WarningKind, mut text: String) {
+        text.truncate(text.floor_char_boundary(MAX_WARNING_SIZE));
         let (Node { reader, warning_times, .. }, now) = (&mut self.nodes[index], Instant::now());
         if warning_times[kind as usize].is_none_or(|time| now >= time + NODE_TIMEOUT) {
             warning_times[kind as usize] = Some(now);

@@ -120,7 +120,7 @@ pub enum PublishError {
          {horizon_micros} us, which is after first_attempt; publish with a new key if the update is still current"
     )]
     OutcomeUnknown { horizon_micros: u64 },
-    #[error("the update with this idempotency key was deleted from the outbox; omit first_attempt to publish it again")]
+    #[error("the update with this idempotency key was deleted from the outbox, and is not sent again")]
     Deleted(Deletion),
     #[error("{0}")]
     Unreadable(String),

@@ -1,8 +1,11 @@
 //! `nuhaven batch`.
 
-use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::{fs, net::TcpListener, path::Path};
 
-use crate::support::{Testnet, wait_until};
+use serde_json::json;
+
+use crate::support::{Testnet, spawn_nuhaven, wait_until};
 
 #[test]
 fn corrected_file_continues_without_a_duplicate() {
@@ -34,4 +37,35 @@ fn line_of_a_pipe_is_published_before_the_next_one_arrives() {
     wait_until("the first line is published", || publisher.read_json_lines().len() == 1);
     fs::write(testnet.resolve_path("done"), "").unwrap();
     assert_eq!(publisher.expect_success().read_fields("state"), ["saved"; 2]);
+}
+
+#[test]
+fn batch_continues_after_a_line_that_was_deleted_from_the_outbox() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = "--token token --idempotency-key import --first-attempt 2027-01-01T00:00:00Z";
+    let arguments = format!("batch --api http://{} {options}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.by_ref().take_while(|line| !line.is_empty()));
+            let size = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            let (mut unread_size, mut body, mut refusal) = (size.unwrap_or(0), String::new(), None);
+            while unread_size > 0 {
+                let line = lines.next().unwrap();
+                unread_size -= line.len() + 1;
+                refusal =
+                    refusal.map(|_| (424, "not_attempted")).or(line.contains("import/2").then_some((409, "deleted")));
+                let answer = match refusal {
+                    Some((status, code)) => {
+                        json!({"error": {"title": "", "status": status, "code": code, "detail": ""}})
+                    }
+                    None => json!({"id": "id", "sender": "sender", "state": "saved"}),
+                };
+                body += &format!("{answer}\n");
+            }
+            _ = write!(socket, "HTTP/1.0 200 OK\r\n\r\n{body}");
+        }
+    });
+    let publisher = spawn_nuhaven(Path::new("/"), &arguments, b"{}\n{}\n{}\n").expect_success();
+    assert_eq!(publisher.read_stdout(), "id\ndeleted\nid\n");
 }

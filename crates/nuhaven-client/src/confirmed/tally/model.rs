@@ -274,7 +274,11 @@ impl Model {
                 assert!(self.nodes[node_index].kind == Kind::Liar, "{decision:?}");
                 return "accusation";
             }
-            Decision::Overdue { .. } => return "overdue",
+            Decision::Overdue { is_interrupted, node_index, .. } => {
+                let may_be_slow = self.has_timeouts || self.limits.record_count < UPDATE_COUNT;
+                assert!(is_interrupted || may_be_slow || self.nodes[node_index].kind != Kind::Honest, "{decision:?}");
+                return "overdue";
+            }
             Decision::Restart { node_index } => {
                 self.open_stream(node_index);
                 return "restart";
