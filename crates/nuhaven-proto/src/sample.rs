@@ -131,6 +131,12 @@ impl Samples {
         samples
     }
 
+    /// Returns the share of the committee that `commit_threshold` is of the sample.
+    pub fn get_committee_quorum_size(&self) -> usize {
+        let Thresholds { commit_threshold, sample_size, .. } = self.current.thresholds;
+        (usize::from(commit_threshold) * usize::from(self.committee.sample_size)).div_ceil(sample_size.into())
+    }
+
     /// Returns the voters whose votes so far must be forgotten: those that have left the sample, those whose former key
     /// may have been stolen, and all of them if their votes were bound with tags of another size.
     pub fn set_roster(&mut self, roster: &Arc<Roster>) -> Vec<Voter> {

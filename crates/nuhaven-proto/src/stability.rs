@@ -119,10 +119,8 @@ impl Stability {
         if !std::mem::take(&mut self.has_new_reports) {
             return;
         }
-        let thresholds = samples.current().thresholds;
-        let sample_threshold = usize::from(thresholds.commit_threshold);
-        let committee_threshold =
-            (sample_threshold * usize::from(samples.committee().sample_size)).div_ceil(thresholds.sample_size.into());
+        let sample_threshold = usize::from(samples.current().thresholds.commit_threshold);
+        let committee_threshold = samples.get_committee_quorum_size();
         for (&key, inquiry) in self.inquiries.iter_mut().filter(|(_, inquiry)| inquiry.has_new_reports) {
             inquiry.has_new_reports = false;
             for end_index in [0, 1] {

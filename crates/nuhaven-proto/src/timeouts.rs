@@ -13,6 +13,8 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A voter that leaves its probes unanswered for this long is unresponsive. That spans four retries.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A voter whose stream is not known to be complete as of this long ago is probed, to renew the proof of being current.
+pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a recovery waits for the rest of the responsive members after the quorum.
 pub const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Bounds phase 3 of a recovery, in which liars can report anything.
@@ -23,7 +25,8 @@ pub const HINT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// For a request of lost frames. It doubles with each attempt, up to [`MAX_FRAME_TIMEOUT`].
 pub const MIN_FRAME_TIMEOUT: Duration = Duration::from_millis(200);
 pub const MAX_FRAME_TIMEOUT: Duration = Duration::from_secs(2);
-/// A version that is undecided for this long may lose its tally. It equals the bound of totality.
+/// A version that is undecided for this long may lose its tally, and an older proof of being current has expired. It
+/// equals the bound of totality.
 pub const LAG_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a chain is admitted after a fence has requested one of its messages.
 pub const EXPECTATION_TIMEOUT: Duration = Duration::from_secs(10);

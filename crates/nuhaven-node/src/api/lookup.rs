@@ -41,7 +41,10 @@ pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiRe
         return Ok(found);
     }
     wait_for_fence(api).await?;
-    let undelivered = api.handle.call(move |event_loop| find_undelivered(event_loop.engine(), id)).await?;
+    // The log is read again after this check. Only this node assigns outbox ids, so its lag says nothing about them.
+    let may_be_stale = is_message_id && !api.handle.is_current();
+    let undelivered =
+        api.handle.call(move |event_loop| find_undelivered(event_loop.engine(), id, may_be_stale)).await?;
     match undelivered.unwrap_or_else(|error| Undelivered::Missing(error.into())) {
         Undelivered::Unsaved(entry, payload) => {
             wait_until_durable(&api.handle, entry.status.batch).await?;
@@ -102,7 +105,11 @@ pub async fn wait_for_fence(api: &Api) -> ApiResult<()> {
 }
 
 pub fn create_recovering_error(id: MessageId) -> ApiError {
-    ApiError::new(503, "recovering", format!("the node is catching up and cannot yet tell whether {id} is delivered"))
+    ApiError::new(
+        503,
+        "recovering",
+        format!("the node is catching up or cut off, and cannot yet tell whether {id} is delivered"),
+    )
 }
 
 pub fn create_pruned_error(message_id: MessageId) -> ApiError {
@@ -124,7 +131,7 @@ async fn read_delivery(api: &Api, id: MessageId, with_payload: bool) -> ApiResul
     }))
 }
 
-fn find_undelivered(engine: &mut Engine, id: MessageId) -> Result<Undelivered, PublishError> {
+fn find_undelivered(engine: &mut Engine, id: MessageId, may_be_stale: bool) -> Result<Undelivered, PublishError> {
     let entry = match engine.find_own_update(id)? {
         Some(UpdateStatus { state: UpdateState::Saved, reference: Some(reference), batch, .. }) => {
             return Ok(Undelivered::Saved { message_id: reference.id, batch });
@@ -134,7 +141,7 @@ fn find_undelivered(engine: &mut Engine, id: MessageId) -> Result<Undelivered, P
     };
     Ok(match entry {
         Some((entry, payload)) => Undelivered::Unsaved(entry, payload),
-        None if engine.state() == NodeState::Recovering || engine.is_reported_as_delivered(id) => {
+        None if may_be_stale || engine.state() == NodeState::Recovering || engine.is_reported_as_delivered(id) => {
             Undelivered::Missing(create_recovering_error(id))
         }
         None => {

@@ -39,13 +39,14 @@ pub struct EventLoop {
     logged_state: NodeState,
     next_heartbeat_refresh: Duration,
     /// Set at the end of the recovery.
-    fence_deadline: Option<Duration>,
+    start_deadline: Option<Duration>,
 }
 
 /// The input of the status document and of the metrics.
 #[derive(Clone)]
 pub struct Snapshot {
     pub member_id: MemberId,
+    /// [`super::Health`] fills in the lag when it is read.
     pub heartbeat: Heartbeat,
     pub problems: Vec<NodeProblem>,
     pub engine: engine::Status,
@@ -91,7 +92,7 @@ impl EventLoop {
             problem_log: ProblemLog::default(),
             logged_state: NodeState::Recovering,
             next_heartbeat_refresh: Duration::ZERO,
-            fence_deadline: None,
+            start_deadline: None,
         }
     }
 
@@ -126,36 +127,32 @@ impl EventLoop {
         self.publish_requests.limit_deadlines(self.now.monotonic + timeout);
     }
 
-    fn create_heartbeat(&mut self, status: &engine::Status) -> Heartbeat {
-        let lag = match self.shared.storage_failure.get() {
-            Some(failure) => self.now.monotonic.saturating_sub(failure.time),
-            None => status.lag,
-        };
-        Heartbeat { state: self.get_state(), lag_ms: lag.as_millis() as u64 }
-    }
-
     pub fn get_state(&mut self) -> NodeState {
         match self.engine().state() {
             _ if self.shared.storage_failure.get().is_some() => NodeState::CutOff,
             engine::NodeState::Recovering => NodeState::Recovering,
-            engine::NodeState::Ready if self.is_awaiting_fence() => NodeState::Recovering,
+            engine::NodeState::Ready if self.is_starting() => NodeState::Recovering,
             engine::NodeState::Ready => NodeState::Ready,
             engine::NodeState::CutOff => NodeState::CutOff,
         }
     }
 
     /// Clients expect that a node which was ready signs their updates even if it is cut off next, and that takes a fence.
-    /// The wait is bounded, because a node delivers without one, and a large federation spreads its fences over 18 s.
-    fn is_awaiting_fence(&mut self) -> bool {
-        let deadline = *self.fence_deadline.get_or_insert(self.now.monotonic + STALL_TIMEOUT);
-        self.now.monotonic < deadline && !self.engine().is_history_known() && self.engine().get_send_error().is_none()
+    /// They also expect it to be current, and in a cold start the first proof follows the recovery of a quorum.
+    /// The wait is bounded, because a node delivers without either, and a large federation spreads its fences over 18 s.
+    fn is_starting(&mut self) -> bool {
+        let deadline = *self.start_deadline.get_or_insert(self.now.monotonic + STALL_TIMEOUT);
+        let engine = self.protocol.engine();
+        let is_awaiting_fence = !engine.is_history_known() && engine.get_send_error().is_none();
+        self.now.monotonic < deadline && (is_awaiting_fence || !engine.get_freshness().has_proof())
     }
 
     pub(super) fn refresh_snapshot(&mut self) {
         let mut snapshot = Snapshot::new(self.protocol.engine(), &self.endpoint, self.now.monotonic);
-        snapshot.heartbeat = self.create_heartbeat(&snapshot.engine);
+        snapshot.heartbeat.state = self.get_state();
         snapshot.problems = self.list_problems(&snapshot.engine);
-        self.shared.health.lock().snapshot = snapshot;
+        let mut health = self.shared.health.lock();
+        (health.snapshot, health.freshness) = (snapshot, self.protocol.engine().get_freshness());
     }
 
     fn list_problems(&self, status: &engine::Status) -> Vec<NodeProblem> {
@@ -197,7 +194,7 @@ impl EventLoop {
                 thread::park_timeout(delay);
             } else if jobs.is_empty() {
                 // Nothing interrupts this sleep, so other threads make no system call to wake this one.
-                thread::sleep(limiter.take_token(self.clock.origin.elapsed()));
+                thread::sleep(limiter.take_token(self.clock.get_uptime()));
                 self.wait_for_input(is_online);
             }
         }
@@ -241,7 +238,7 @@ impl EventLoop {
                 self.shared.roster.send_replace(roster.clone());
             }
         }
-        self.endpoint.send_all(self.clock.origin.elapsed(), &mut self.output.transmits);
+        self.endpoint.send_all(self.clock.get_uptime(), &mut self.output.transmits);
         for event in self.output.events.drain(..) {
             self.publish_requests.handle_event(self.protocol.engine(), &event);
         }
@@ -261,6 +258,7 @@ impl EventLoop {
     }
 
     fn refresh_heartbeat(&mut self) {
+        self.shared.health.lock().freshness = self.protocol.engine().get_freshness();
         let state = self.get_state();
         let previous = std::mem::replace(&mut self.logged_state, state);
         self.endpoint.set_accepts_invitations(state != NodeState::Ready);
@@ -294,7 +292,7 @@ impl EventLoop {
     /// Returns the time until the next batch, if the engine is busy enough to have one scheduled. Every wake-up starts
     /// with cold caches, so all input is handled at once then. See `journal/cpu.md`.
     fn get_batch_delay(&mut self) -> Option<Duration> {
-        let now = self.clock.origin.elapsed();
+        let now = self.clock.get_uptime();
         let delay = self.engine().next_batch_time().checked_sub(now)?;
         let Self { endpoint, read_interval, .. } = self;
         let max_delay = read_interval.update(now, &endpoint.counters().received, endpoint.receive_buffer_size());
@@ -302,7 +300,7 @@ impl EventLoop {
     }
 
     fn wait_for_input(&self, is_online: bool) {
-        let now = self.clock.origin.elapsed();
+        let now = self.clock.get_uptime();
         let deadlines =
             [Some(self.protocol.next_deadline()), self.endpoint.next_deadline(), self.publish_requests.next_deadline()];
         let deadline = deadlines.into_iter().flatten().filter(|_| is_online).fold(now + MAX_WAIT, Duration::min);

@@ -47,8 +47,9 @@ impl FilePool {
 
     /// Returns the start of each running operation's latest file access, ascending.
     fn list_progress_times(&self) -> Vec<Duration> {
+        let now = self.clock.get_uptime();
         let mut times: Vec<_> =
-            self.running.lock().iter().map(|progress| progress.get_time() - self.clock.origin).collect();
+            self.running.lock().iter().map(|progress| now.saturating_sub(progress.get_time().elapsed())).collect();
         times.sort();
         times
     }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use nuhaven_client::types::{Heartbeat, NodeProblem, NodeState};
+use nuhaven_proto::engine::Freshness;
 
 use super::{FilePool, Snapshot};
 
@@ -14,6 +15,7 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The last reports of the threads that a message passes before a client can read it.
 pub struct Health {
     pub snapshot: Snapshot,
+    pub freshness: Freshness,
     /// `None` after a storage failure has ended the disk thread.
     pub disk_progress_time: Option<Duration>,
     /// The start of the read that the lookup thread is running. Deliveries can wait for it.
@@ -24,13 +26,13 @@ pub struct Health {
 
 impl Health {
     pub fn get_heartbeat(&self, now: Duration) -> Heartbeat {
-        let Heartbeat { state, lag_ms } = self.snapshot.heartbeat;
-        let [engine_time, disk_time] = self.get_blocked_times(now);
-        let is_stalled = engine_time.max(disk_time) >= STALL_TIMEOUT;
-        Heartbeat {
-            state: if is_stalled && state == NodeState::Ready { NodeState::CutOff } else { state },
-            lag_ms: (lag_ms + engine_time.as_millis() as u64).max(disk_time.as_millis() as u64),
-        }
+        let blocked_time = Some(self.get_blocked_time(now)).filter(|&time| time >= STALL_TIMEOUT);
+        let (state, lag) = match self.snapshot.heartbeat.state {
+            NodeState::Ready if blocked_time.is_none() => (NodeState::Ready, self.freshness.get_lag(now)),
+            NodeState::Ready => (NodeState::CutOff, self.freshness.get_age(now)),
+            state => (state, self.freshness.get_age(now)),
+        };
+        Heartbeat { state, lag_ms: lag.max(blocked_time.unwrap_or_default()).as_millis() as u64 }
     }
 
     pub fn get_snapshot(&self, now: Duration) -> Snapshot {
@@ -54,11 +56,9 @@ impl Health {
         self.disk_progress_time.into_iter().chain(self.lookup_start_time).min()
     }
 
-    /// Returns the time without progress of the engine thread and of the disk, or zero if it is not overdue.
-    fn get_blocked_times(&self, now: Duration) -> [Duration; 2] {
-        let disk_time = self.log_pool.get_exhaustion_time().into_iter().chain(self.get_disk_progress_time()).min();
-        [self.snapshot.uptime, disk_time.unwrap_or(now)].map(|progress_time| {
-            Some(now.saturating_sub(progress_time)).filter(|age| *age >= MAX_PROGRESS_INTERVAL).unwrap_or_default()
-        })
+    /// Returns the longest time without progress of the engine thread or the disk.
+    fn get_blocked_time(&self, now: Duration) -> Duration {
+        let disk_times = self.log_pool.get_exhaustion_time().into_iter().chain(self.get_disk_progress_time());
+        now.saturating_sub(disk_times.fold(self.snapshot.uptime, Duration::min))
     }
 }

@@ -19,6 +19,7 @@ use file_pool::FilePool;
 pub use file_pool::LOG_READ_THREAD_COUNT;
 pub use health::STALL_TIMEOUT;
 use health::{Health, MAX_PROGRESS_INTERVAL};
+use nuhaven_client::SubscriptionOptions;
 use nuhaven_client::types::Heartbeat;
 use nuhaven_net::{Endpoint, Waker};
 use nuhaven_proto::engine::{NodeState, Protocol, PublishError};
@@ -26,6 +27,7 @@ use nuhaven_proto::roster::Roster;
 use nuhaven_proto::storage::FinishedLookup;
 use nuhaven_proto::types::Now;
 use nuhaven_store::{Cursor, Flusher, Reader, StoreError, try_read_from_memory};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot, watch};
 
 const MAX_QUEUED_JOBS: usize = 1024;
@@ -35,21 +37,30 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
 type Job = Box<dyn FnOnce(&mut EventLoop) + Send>;
 
+/// Its monotonic time continues while the host is suspended, unlike that of [`Instant`].
 #[derive(Clone, Copy)]
 pub struct Clock {
-    origin: Instant,
+    origin: Duration,
     offset_micros: i64,
 }
 
 impl Clock {
     pub fn new(offset_ms: i64) -> Self {
-        Self { origin: Instant::now(), offset_micros: offset_ms.saturating_mul(1000) }
+        Self { origin: read_boot_time(), offset_micros: offset_ms.saturating_mul(1000) }
     }
 
     pub fn now(self) -> Now {
         let unix_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Now { monotonic: self.origin.elapsed(), unix_micros: unix_micros.saturating_add_signed(self.offset_micros) }
+        Now { monotonic: self.get_uptime(), unix_micros: unix_micros.saturating_add_signed(self.offset_micros) }
     }
+
+    fn get_uptime(self) -> Duration {
+        read_boot_time().saturating_sub(self.origin)
+    }
+}
+
+fn read_boot_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).expect("CLOCK_BOOTTIME is not negative")
 }
 
 /// The engine thread has exited.
@@ -123,7 +134,13 @@ impl Handle {
 
     /// The state and lag that clients see. It does not wait for the engine thread.
     pub fn get_heartbeat(&self) -> Heartbeat {
-        self.shared.health.lock().get_heartbeat(self.shared.clock.origin.elapsed())
+        self.shared.health.lock().get_heartbeat(self.shared.clock.get_uptime())
+    }
+
+    /// Returns whether a read that starts now finds every update that was stable 5 s ago, as a record or a gap.
+    pub fn is_current(&self) -> bool {
+        let Heartbeat { state, lag_ms } = self.get_heartbeat();
+        SubscriptionOptions::default().is_healthy(state, lag_ms)
     }
 
     /// Unlike the heartbeat, it stays true if storage fails during the recovery.
@@ -131,10 +148,10 @@ impl Handle {
         self.shared.health.lock().snapshot.engine.state == NodeState::Recovering
     }
 
-    /// Returns a new snapshot, or the last one with its age as lag if the engine thread does not respond.
+    /// Returns a new snapshot, or the last one if the engine thread does not respond.
     pub async fn get_snapshot(&self) -> Result<Snapshot, Stopped> {
         tokio::time::timeout(MAX_PROGRESS_INTERVAL, self.call(EventLoop::refresh_snapshot)).await.unwrap_or(Ok(()))?;
-        Ok(self.shared.health.lock().get_snapshot(self.shared.clock.origin.elapsed()))
+        Ok(self.shared.health.lock().get_snapshot(self.shared.clock.get_uptime()))
     }
 
     /// Returns why this member can send nothing. It is at least as recent as every reply to a publish.
@@ -153,7 +170,7 @@ impl Handle {
     }
 
     pub fn get_storage_error(&self) -> Option<&str> {
-        self.shared.storage_failure.get().map(|failure| failure.message.as_str())
+        self.shared.storage_failure.get().map(String::as_str)
     }
 
     /// Changes once per durable batch that holds a delivery or a gap.
@@ -195,10 +212,11 @@ pub fn start(
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
         clock,
         health: parking_lot::Mutex::new(Health {
+            freshness: protocol.engine().get_freshness(),
             lookup_start_time: None,
             log_pool: log_pool.clone(),
-            snapshot: Snapshot::new(protocol.engine(), &endpoint, clock.origin.elapsed()),
-            disk_progress_time: Some(clock.origin.elapsed()),
+            snapshot: Snapshot::new(protocol.engine(), &endpoint, clock.get_uptime()),
+            disk_progress_time: Some(clock.get_uptime()),
         }),
         log_end: watch::Sender::new(reader.get_end_cursor()),
         log_pool,
@@ -227,7 +245,7 @@ struct Shared {
     durable_batch: AtomicU64,
     commit_micros: AtomicU64,
     is_stopping: AtomicBool,
-    storage_failure: OnceLock<StorageFailure>,
+    storage_failure: OnceLock<String>,
     send_error: parking_lot::Mutex<Option<PublishError>>,
     /// The details of the problems of which the engine knows nothing, by kind.
     external_problems: parking_lot::Mutex<BTreeMap<&'static str, Option<String>>>,
@@ -241,20 +259,15 @@ struct Shared {
 impl Shared {
     fn report_storage_failure(&self, message: String) {
         tracing::error!(error = message, "storage failed; the node serves only reads until it is restarted");
-        self.storage_failure.get_or_init(|| StorageFailure { message, time: self.clock.origin.elapsed() });
+        self.storage_failure.get_or_init(|| message);
         self.waker.wake();
     }
-}
-
-struct StorageFailure {
-    message: String,
-    time: Duration,
 }
 
 /// Runs until the engine thread drops the log writer. With one read at a time, a write waits behind at most one.
 fn run_lookups(reader: &Reader, results: &SyncSender<FinishedLookup>, shared: &Shared, engine_thread: &Thread) {
     while reader.wait_for_lookup() {
-        shared.health.lock().lookup_start_time = Some(shared.clock.origin.elapsed());
+        shared.health.lock().lookup_start_time = Some(shared.clock.get_uptime());
         let result = reader.run_lookup();
         shared.health.lock().lookup_start_time = None;
         // A busy engine takes the results with its next batch, unless the disk would be idle until then.
@@ -269,7 +282,7 @@ fn run_lookups(reader: &Reader, results: &SyncSender<FinishedLookup>, shared: &S
 
 /// Runs until the engine thread drops the log writer, or storage fails.
 fn flush_log(mut flusher: Flusher, shared: &Shared, engine_thread: &Thread, clock: Clock) -> Result<(), StoreError> {
-    let record_progress = || shared.health.lock().disk_progress_time = Some(clock.origin.elapsed());
+    let record_progress = || shared.health.lock().disk_progress_time = Some(clock.get_uptime());
     while flusher.wait_for_batch(MAINTENANCE_INTERVAL) && shared.storage_failure.get().is_none() {
         record_progress();
         flusher.advance_clock(clock.now());

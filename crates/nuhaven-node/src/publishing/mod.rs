@@ -90,7 +90,8 @@ impl Sender for Engine {
     }
 
     fn may_deliver_later(&self, id: MessageId) -> bool {
-        self.is_reported_as_delivered(id) || !self.get_status().lag.is_zero()
+        let status = self.get_status();
+        self.is_reported_as_delivered(id) || !status.lag.is_zero() || status.backlog_messages > 0
     }
 }
 

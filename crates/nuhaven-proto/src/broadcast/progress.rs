@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Broadcast;
 use super::chain::{Chain, Ends, Version};
 use super::rules::{Facts, apply_rules};
+use crate::timeouts::LAG_TIMEOUT;
 use crate::types::{MessageId, Slot, Votes};
 use crate::wire::Target;
 
@@ -94,6 +95,12 @@ impl Chain {
     /// Returns the last slot that an honest member has delivered, unless this node has too.
     pub(super) fn get_last_delivered_elsewhere(&self) -> Option<Slot> {
         (self.ends.delivered > self.next_index).then(|| self.first.with_index(self.ends.delivered - 1))
+    }
+
+    /// True if an honest member has committed the head, or the chain has lately advanced to one whose votes are uncounted.
+    fn may_head_be_stable(&self, now: Duration) -> bool {
+        let has_advanced = self.next_index > 0 && now < self.advanced_at + LAG_TIMEOUT;
+        self.ends.committed > self.next_index || (has_advanced && self.uncounted_end > self.next_index)
     }
 
     /// Returns the first slot that this node needs for its votes on new messages. With `is_unrecovered`, a decided `prev`
@@ -297,18 +304,22 @@ impl Broadcast {
         self.chains.values().flatten().filter_map(Chain::get_last_delivered_elsewhere)
     }
 
-    /// Returns the longest time for which a chain has awaited a missing message with an honest commit vote, or any
-    /// message that is delivered elsewhere.
-    pub fn compute_missing_time(&self) -> Duration {
-        let is_missing = |chain: &&Chain| {
-            chain.is_head_pruned()
-                || (chain.ends.committed > chain.next_index
-                    && !chain.is_head_unavailable
-                    && chain.find_target(chain.next_index).is_some())
-                || (chain.ends.delivered > chain.next_index && !self.awaits_unavailable_message(chain.head()))
+    /// Lists the last slot that may be stable in each chain that lacks one.
+    pub fn list_proof_targets(&self) -> Vec<Slot> {
+        let to_target = |chain: &Chain| {
+            // The votes for the later versions of such a chain are counted at an ancestor, or not at all.
+            let has_uncounted_votes = chain.is_compacted() || chain.uncounted_end > chain.next_index;
+            let known_end =
+                chain.versions.back().filter(|_| has_uncounted_votes).map_or(0, |version| version.index + 1);
+            chain.first.with_index(known_end.max(chain.ends.committed).max(chain.next_index + 1) - 1)
         };
-        let since = self.chains.values().flatten().filter(is_missing).map(|chain| chain.awaited_since).min();
-        since.map_or(Duration::ZERO, |since| self.now.saturating_sub(since))
+        self.chains.values().flatten().filter(|chain| chain.may_head_be_stable(self.now)).map(to_target).collect()
+    }
+
+    /// Returns whether `target` is undelivered, and the next slot of its chain may be stable.
+    pub fn is_target_pending(&self, target: Slot) -> bool {
+        self.get_chain(target)
+            .is_some_and(|chain| chain.next_index <= target.index() && chain.may_head_be_stable(self.now))
     }
 
     /// Byzantine votes can decide a superseded message after every honest member has released it. It is still

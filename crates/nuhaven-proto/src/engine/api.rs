@@ -11,7 +11,7 @@ use crate::message::Header;
 pub use crate::publisher::api::*;
 pub use crate::receipts::{SurveyError, SurveyId, SurveyResult};
 use crate::roster::{Roster, RosterFork, UpgradeRequired};
-pub use crate::sync::Mode;
+pub use crate::sync::{Freshness, Mode};
 use crate::types::{Class, MemberId, MessageId, Now, SendQueues, Transmit};
 
 /// The network side of a node. [`Engine`] implements it; the harness wraps an engine to alter its traffic.
@@ -72,7 +72,7 @@ pub struct Status {
     pub problems: Vec<Problem>,
     /// This node's messages wait for its send window, because the network delivers them slowly.
     pub is_throttled: bool,
-    /// How long this node has been recovering, cut off or behind its sample; zero if it is up to date.
+    /// The age of the last proof of being current, or zero while a ready node renews it on schedule.
     pub lag: Duration,
     /// Messages that the sample has delivered and this node has not.
     pub backlog_messages: u64,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::membership::is_in_history;
 use super::{Engine, NodeState};
 use crate::broadcast::{Broadcast, Permission};
 use crate::flow::Allowances;
@@ -42,6 +43,10 @@ impl Engine {
         self.confirmation.record_answer(peer, probed_at, reply.roster);
         if let Some(voter) = self.broadcast.samples().get_voter(peer) {
             self.transit_delays.record_probe_reply(voter, probed_at);
+            // A newer roster may revoke keys, and another branch is another network.
+            let is_counted = reply.is_voting && !reply.is_cut_off && is_in_history(&self.rosters, reply.roster);
+            let applied = self.subscriptions.get_applied_position(voter);
+            self.stream_times.record_reply(voter, probed_at, reply.position.filter(|_| is_counted), applied);
         }
         // A member on another branch of the roster is not part of this node's network.
         if self.is_other_branch(reply.roster) {
@@ -51,13 +56,17 @@ impl Engine {
         if reply.is_voting {
             self.key_acceptance.record_acceptance();
         }
-        let Some(has_returned) = self.liveness.record_reply(received_at, peer, reply.nonce, reply.is_voting) else {
-            return;
-        };
+        // `liveness` does not track the probes that renew the proof of being current.
+        let has_returned = self.liveness.record_reply(received_at, peer, reply.nonce, reply.is_voting);
         if let Some(voter) = self.broadcast.samples().get_voter(peer)
-            && (self.subscriptions.handle_position(voter, reply.position, reply.is_voting) || has_returned)
+            && (self.subscriptions.handle_position(voter, reply.position, reply.is_voting)
+                || has_returned == Some(true))
+            && has_returned.is_some()
         {
             self.liveness.record_change();
+        }
+        if has_returned.is_none() {
+            return;
         }
         self.liveness.record_cut_off(peer, reply.is_cut_off);
         self.relay.record_leaf(peer, reply.is_leaf);
@@ -100,8 +109,9 @@ impl Engine {
         if self.following.is_observer {
             self.liveness.request_keepalives(now, self.broadcast.samples());
         }
-        let (members, nonce) =
+        let (mut members, nonce) =
             self.liveness.poll_probes(now, self.member_id, self.broadcast.samples(), self.following.is_following());
+        members.extend(self.poll_renewal_probes(&members));
         let (roster, stream) = (self.get_roster_summary(), self.announcer.stream());
         let probe = Packet::Probe(Probe { nonce, roster, stream });
         self.counters.probes += members.len() as u64;

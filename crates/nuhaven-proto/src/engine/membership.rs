@@ -225,6 +225,7 @@ impl Engine {
             self.relay.clear_queue();
         }
         self.binder.remove_voters(&removed_voters);
+        self.stream_times.remove_voters(&removed_voters);
         self.subscriptions.remove_voters(&removed_voters, self.broadcast.samples().tag_size());
         self.voter_inputs.retain(|(peer, _)| !removed_voters.iter().any(|voter| voter.member == *peer));
         if std::sync::Arc::ptr_eq(&previous, &roster) {
@@ -305,6 +306,6 @@ impl Engine {
 }
 
 /// Returns whether the roster is the current version or an earlier one of its branch, as far as that is known.
-fn is_in_history(rosters: &RosterHistory, RosterSummary { version, digest }: RosterSummary) -> bool {
+pub(super) fn is_in_history(rosters: &RosterHistory, RosterSummary { version, digest }: RosterSummary) -> bool {
     rosters.get_signed(version).map_or(version < rosters.current_version(), |held| held.digest() == digest)
 }

@@ -23,6 +23,7 @@
 //! | `voting` | Frames to the rules, and their votes and deliveries to the log and out |
 //! | `repairing`, `chain_queries` | What is missing to requests, and requests to replies |
 //! | `connectivity`, `forgotten_echoes` | Probes, recovery and mode changes |
+//! | `freshness` | The proof of being current |
 //! | `membership`, `evidence` | Rosters and evidence |
 //! | `current_state` | The limit and the fetch of the current state |
 
@@ -33,6 +34,7 @@ mod current_state;
 mod evidence;
 mod fencing;
 mod forgotten_echoes;
+mod freshness;
 mod membership;
 mod publishing;
 mod receipt_queries;
@@ -72,8 +74,8 @@ use crate::sample::Samples;
 use crate::stability::Stability;
 use crate::storage::{Record, Recovered, Storage};
 use crate::sync::{
-    EvidenceExchange, Following, KeyAcceptance, Liveness, Outage, Recovery, Revocations, RosterConfirmation,
-    TransitDelays,
+    EvidenceExchange, Following, KeyAcceptance, Liveness, ProofRounds, Recovery, Revocations, RosterConfirmation,
+    StreamTimes, TransitDelays,
 };
 use crate::timeouts::IDLE_TIMEOUT;
 use crate::types::{Class, MemberId, Now, SendQueues, Transmit};
@@ -183,7 +185,8 @@ pub struct Engine {
     liveness: Liveness,
     following: Following,
     transit_delays: TransitDelays,
-    outage: Outage,
+    stream_times: StreamTimes,
+    proof_rounds: ProofRounds,
     recovery: Option<Recovery>,
     current_state: Option<CurrentState>,
     deferred_queries: DeferredQueries,
@@ -254,7 +257,8 @@ impl Engine {
             liveness: Liveness::new(now.monotonic, limits.vote_interval),
             following: Following::new(now.monotonic),
             transit_delays: TransitDelays::default(),
-            outage: Outage::default(),
+            stream_times: StreamTimes::default(),
+            proof_rounds: ProofRounds::new(now.monotonic),
             recovery: Some(Recovery::default()),
             current_state: None,
             evidence_exchange: EvidenceExchange::default(),
@@ -334,11 +338,9 @@ impl Engine {
 
     fn set_time(&mut self, now: Now) {
         let is_resumed = now.monotonic > self.now.monotonic + PAUSE_THRESHOLD.max(2 * self.limits.vote_interval);
-        let previous_time = self.now.monotonic;
-        self.now = Now { monotonic: now.monotonic.max(previous_time), ..now };
+        self.now = Now { monotonic: now.monotonic.max(self.now.monotonic), ..now };
         self.broadcast.set_time(self.now.monotonic);
         if is_resumed {
-            self.outage.record_interruption(previous_time);
             self.liveness.handle_resume(now.monotonic);
             self.confirmation.restart_count(now.monotonic);
             self.handle_outage_end();
@@ -470,8 +472,8 @@ impl Engine {
         self.broadcast.measure_backlog();
         self.request_holes();
         self.send_chain_query();
+        self.maintain_freshness();
         self.maintain_connectivity();
-        self.maintain_outage();
         self.maintain_recovery();
         self.maintain_relay();
         self.maintain_outbox(queues);

@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::{Counters, Engine, Mode, NodeState, Now, PeerStatus, Problem, Status};
 use crate::flow::TrafficRates;
 use crate::roster::{Role, RosterHistory};
-use crate::sync::OutageProgress;
 use crate::types::{MemberId, MessageId, Slot};
 
 /// A sender counts as throttled if a message has waited this long for its window.
@@ -69,14 +68,14 @@ impl Engine {
 
     pub fn get_status(&self) -> Status {
         let (now, (outbox_messages, outbox_bytes)) = (self.now.monotonic, self.publisher.get_outbox_size());
-        let (lag, backlog_messages) = self.compute_lag();
+        let freshness = self.get_freshness();
         Status {
             state: self.state(),
             mode: self.mode(),
             problems: self.list_problems(),
             is_throttled: self.state() == NodeState::Ready && self.publisher.get_send_delay(now) > Some(THROTTLE_DELAY),
-            lag,
-            backlog_messages,
+            lag: if self.state() == NodeState::Ready { freshness.get_lag(now) } else { freshness.get_age(now) },
+            backlog_messages: self.count_backlog(),
             sample_size: self.sample().len(),
             responsive_sample_size: self.liveness.responsive_count(),
             subscriber_count: self.announcer.subscriber_count() + self.observer_feed.announcer.subscriber_count(),
@@ -88,58 +87,13 @@ impl Engine {
         }
     }
 
-    /// Ends the lag of a pause or a disconnection once its backlog is delivered.
-    pub(super) fn maintain_outage(&mut self) {
-        if self.state() == NodeState::CutOff {
-            self.outage.record_interruption(self.timers.ready_at);
-        } else if self.outage.is_open() {
-            let samples = self.broadcast.samples();
-            let backlogs = self.list_backlogs();
-            // A delivery leaves the backlog before it is durable.
-            let has_backlog = backlogs.iter().any(|&(_, count)| count > 0);
-            let progress = OutageProgress {
-                has_quorum: self.confirmation.is_confirmed()
-                    && self.subscriptions.has_current_quorum(samples, self.member_id),
-                has_stragglers: self.subscriptions.count_behind(samples.voters(), self.member_id) > 0,
-                backlog_age: backlogs.iter().map(|&(age, _)| age).max().filter(|_| has_backlog).unwrap_or_default(),
-            };
-            self.outage.update_progress(self.now.monotonic, progress);
-        }
-    }
-
-    /// Lists for how long, and by how many messages, this node is behind by each measure.
-    fn list_backlogs(&self) -> [(Duration, u64); 3] {
-        let (now, backlog) = (self.now.monotonic, self.broadcast.backlog());
-        let held_outputs = self.durability.iter_held_outputs();
-        let unsynced_counts = held_outputs.map(|outputs| outputs.deliveries.len() as u64 + outputs.skipped_count);
-        // A delivery alone causes no frame, so only commit votes show the last messages before an idle period.
-        [
-            (self.following.get_lag(now), backlog.delivered.max(backlog.committed)),
-            (self.broadcast.compute_missing_time(), backlog.committed.max(backlog.delivered)),
-            // Clients can read a delivery or a gap only after its sync.
-            (self.durability.get_sync_delay(now), unsynced_counts.sum()),
-        ]
-    }
-
-    /// Returns for how long, and by how many messages, this node is behind.
-    fn compute_lag(&self) -> (Duration, u64) {
-        let now = self.now.monotonic;
-        if self.state() != NodeState::Ready {
-            return (now - self.timers.ready_at, self.broadcast.backlog().delivered);
-        }
-        let (lag, count) = self
-            .list_backlogs()
-            .into_iter()
-            .filter(|&(lag, count)| lag > self.limits.stall_timeout && count > 0)
-            .max()
-            .unwrap_or_default();
-        let lag = lag.max(self.outage.get_lag(now));
-        // No backlog shows the messages whose votes still wait in a link's queue.
-        let honest_count = self.get_min_honest_count();
-        let transit_delay = self.transit_delays.compute_reported_delay(now, honest_count.into());
-        let transit_delay =
-            transit_delay.max(self.liveness.compute_queue_delay(self.broadcast.samples(), honest_count.into()));
-        (if transit_delay > self.limits.stall_timeout { lag.max(transit_delay) } else { lag }, count)
+    /// Returns the number of messages that an honest member has committed and clients cannot read, unless it is just those in flight.
+    fn count_backlog(&self) -> u64 {
+        let (now, freshness) = (self.now.monotonic, self.get_freshness());
+        let is_behind = self.state() != NodeState::Ready
+            || !freshness.get_lag(now).is_zero()
+            || freshness.get_wait_time(now) > self.limits.stall_timeout;
+        if is_behind { self.broadcast.backlog().committed + self.count_unsynced_slots() } else { 0 }
     }
 
     /// Returns the rates of the messages of `sender` that this node has stored up to `now`, apart from history.

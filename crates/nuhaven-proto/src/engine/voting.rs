@@ -98,7 +98,13 @@ impl Engine {
             let result = match (input, self.broadcast.samples().get_voter(peer)) {
                 (VoterInput::Frame(bytes), Some(voter)) => {
                     self.liveness.record_frame(now, peer);
-                    self.subscriptions.handle_frame(now, voter, bytes, &mut self.binder, &mut self.broadcast)
+                    let stamp = Frame::peek_position(&bytes).zip(Frame::peek_send_time(&bytes));
+                    let result =
+                        self.subscriptions.handle_frame(now, voter, bytes, &mut self.binder, &mut self.broadcast);
+                    if let (FrameResult::Applied, Some((position, (_, sent_at_ms)))) = (result, stamp) {
+                        self.stream_times.record_frame(now, voter, position, sent_at_ms);
+                    }
+                    result
                 }
                 (VoterInput::Frame(_), None) => continue,
                 (VoterInput::Packet(received_at, packet), voter) => match (*packet, voter) {

@@ -4,14 +4,13 @@
 
 use std::time::Duration;
 
-use super::transit::select_common_delay;
 use crate::flow::{Median, Timer};
 use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
 use crate::timeouts::{PROBE_TIMEOUT, SILENCE_TIMEOUT};
 use crate::types::MemberId;
 
-/// One voter is probed per interval, in round-robin order. This is most of the traffic of an idle node.
+/// One voter is probed per interval, in round-robin order.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A reply that reveals a change causes this many more probes. A fifth of liars cannot sustain that, and a change at a
 /// quarter of the voters spreads to all of them.
@@ -43,8 +42,6 @@ struct Peer {
     unanswered_count: u8,
     has_replied: bool,
     round_trip_time: Option<Duration>,
-    /// The age of the probe in the last reply. Unlike `round_trip_time`, it includes the longest delays.
-    reply_delay: Option<Duration>,
     is_following: bool,
     is_cut_off: bool,
     stream: Option<u32>,
@@ -151,15 +148,6 @@ impl Liveness {
         self.median_round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME)
     }
 
-    /// Returns the delay of most voters' last replies, if it is too long for a path and so shows a queue. Frames cannot
-    /// show a queue that precedes the first of them, because it looks like a clock offset.
-    pub fn compute_queue_delay(&self, samples: &Samples, min_count: usize) -> Duration {
-        let delays = samples.voters().iter().filter_map(|voter| self.peers[voter.member].reply_delay);
-        Some(select_common_delay(delays.collect(), min_count))
-            .filter(|&delay| delay >= PROBE_TIMEOUT)
-            .unwrap_or_default()
-    }
-
     pub fn record_frame(&mut self, now: Duration, member: MemberId) {
         let peer = &mut self.peers[member];
         (peer.heard_at, peer.is_following) = (Some(now), false);
@@ -175,7 +163,6 @@ impl Liveness {
     pub fn record_reply(&mut self, now: Duration, member: MemberId, nonce: u32, is_voting: bool) -> Option<bool> {
         let was_unresponsive = !self.is_responsive(now, member);
         let elapsed = Duration::from_micros((now.as_micros() as u32).wrapping_sub(nonce).into());
-        self.peers[member].reply_delay = Some(elapsed);
         let peer = Some(&mut self.peers[member]).filter(|peer| peer.unanswered_count > 0)?;
         if elapsed <= now.saturating_sub(peer.unanswered_since) + Duration::from_micros(1) && elapsed < PROBE_TIMEOUT {
             let elapsed = elapsed.max(now.saturating_sub(peer.probed_at));

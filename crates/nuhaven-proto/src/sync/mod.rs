@@ -8,27 +8,29 @@
 //! | `revocations` | Which revoked members may still fetch the roster that revokes them? |
 //! | `evidence` | Which evidence of equivocation may this node lack? |
 //! | `liveness` | Which voters answer? |
-//! | `outage` | Has this node delivered what it missed in a pause or a disconnection? |
+//! | `freshness`, `stream_times` | As of which time does this node have every stable update? |
 //! | `following`, `transit` | Is this node behind the frontier that others report? |
 
 mod confirmation;
 mod evidence;
 mod following;
+mod freshness;
 mod key_acceptance;
 mod liveness;
-mod outage;
 mod recovery;
 mod revocations;
+mod stream_times;
 mod transit;
 
 pub use confirmation::RosterConfirmation;
 pub use evidence::EvidenceExchange;
 pub use following::{Following, Progress};
+pub use freshness::{DeliveredCounts, Freshness, ProofRounds};
 pub use key_acceptance::KeyAcceptance;
 pub use liveness::{Demand, Liveness};
-pub use outage::{Outage, OutageProgress};
 pub use recovery::{HintRound, Recovery};
 pub use revocations::Revocations;
+pub use stream_times::StreamTimes;
 pub use transit::TransitDelays;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

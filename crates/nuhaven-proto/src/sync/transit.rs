@@ -8,8 +8,6 @@ use crate::sample::Voter;
 /// The shortest transit time of a voter grows by one millisecond per this time, since paths change and clocks drift.
 const DRIFT_INTERVAL: Duration = Duration::from_millis(200);
 const SAMPLE_LIFETIME: Duration = Duration::from_millis(500);
-/// Spans two heartbeats of a client's stream, so that the client learns of a delay even if frames are rare.
-const REPORTED_SAMPLE_LIFETIME: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
 struct Path {
@@ -55,24 +53,11 @@ impl TransitDelays {
 
     /// Returns the delay that three quarters of the latest frames have had, and at least `min_count` of them.
     pub fn compute_delay(&self, now: Duration, min_count: usize) -> Duration {
-        self.select_delay(now, min_count, SAMPLE_LIFETIME)
+        let recent = self.paths.iter().flatten().filter(|path| now < path.received_at + SAMPLE_LIFETIME);
+        let mut delays = Vec::from_iter(recent.map(|path| Duration::from_millis(path.delay_ms.into())));
+        let rank = delays.len().checked_sub(min_count.max(1)).map(|rank| rank.min(delays.len() / 4));
+        rank.map_or(Duration::ZERO, |rank| *delays.select_nth_unstable(rank).1)
     }
-
-    /// Like [`Self::compute_delay`], for the lag that clients see.
-    pub fn compute_reported_delay(&self, now: Duration, min_count: usize) -> Duration {
-        self.select_delay(now, min_count, REPORTED_SAMPLE_LIFETIME)
-    }
-
-    fn select_delay(&self, now: Duration, min_count: usize, sample_lifetime: Duration) -> Duration {
-        let recent = self.paths.iter().flatten().filter(|path| now < path.received_at + sample_lifetime);
-        select_common_delay(recent.map(|path| Duration::from_millis(path.delay_ms.into())).collect(), min_count)
-    }
-}
-
-/// Returns the delay that three quarters of `delays` reach, and at least `min_count` of them.
-pub(super) fn select_common_delay(mut delays: Vec<Duration>, min_count: usize) -> Duration {
-    let rank = delays.len().checked_sub(min_count.max(1)).map(|rank| rank.min(delays.len() / 4));
-    rank.map_or(Duration::ZERO, |rank| *delays.select_nth_unstable(rank).1)
 }
 
 #[cfg(test)]

@@ -163,23 +163,13 @@ impl Subscriptions {
         by_sample.max(select(samples.committee().report_threshold, |voter| voter.is_in_committee))
     }
 
-    /// Counts the streams that are known to lack frames. This node, `own_id`, sends none to itself.
-    pub fn count_behind(&self, voters: &[Voter], own_id: MemberId) -> usize {
-        let is_behind = |voter: &Voter| {
-            self.subscriptions.get(usize::from(voter.number)).is_some_and(|subscription| subscription.is_behind)
-        };
-        voters.iter().filter(|voter| voter.member != own_id && self.is_expected(**voter) && is_behind(voter)).count()
-    }
-
-    /// Returns whether enough streams have all their frames to decide a message. Reports come from the committee alone.
-    pub fn has_current_quorum(&self, samples: &Samples, own_id: MemberId) -> bool {
-        let (voters, committee) = (samples.voters(), samples.committee());
-        let has_current = |voters: &[Voter], threshold: u16| {
-            self.count_behind(voters, own_id) + usize::from(threshold) <= voters.len()
-        };
-        has_current(voters, samples.current().thresholds.commit_threshold)
-            && (self.kind == StreamKind::Votes
-                || has_current(&voters[..committee.sample_size.into()], committee.report_threshold))
+    /// Returns the last frame of `voter` that is applied with all its predecessors. Its number is 0 if there is none.
+    pub fn get_applied_position(&self, voter: Voter) -> StreamPosition {
+        let subscription = self.subscriptions.get(usize::from(voter.number));
+        subscription
+            .filter(|subscription| !subscription.has_malformed_frame)
+            .map(|subscription| subscription.position)
+            .unwrap_or_default()
     }
 
     /// Requests the voter's whole state again.
@@ -434,24 +424,5 @@ impl Subscriptions {
         }
         frame.explicit.iter().for_each(|&(reference, votes)| binder.bind_explicit(table, voter, reference, votes));
         FrameResult::Applied
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_support::{create_key, create_roster};
-
-    #[test]
-    fn follower_has_a_current_quorum_only_with_enough_streams_of_its_committee() {
-        let (samples, own_id) = (Samples::new(&create_key(0), &create_roster(600)), MemberId(600));
-        let committee = samples.committee();
-        let max_behind_count = usize::from(committee.sample_size - committee.report_threshold);
-        let mut subscriptions = Subscriptions::new([0; 32], samples.tag_size());
-        for (behind_count, &voter) in samples.voters()[..committee.sample_size.into()].iter().enumerate() {
-            let has_quorum = subscriptions.has_current_quorum(&samples, own_id);
-            assert_eq!(has_quorum, behind_count <= max_behind_count, "{behind_count} streams lack frames");
-            subscriptions.get_subscription(voter).is_behind = true;
-        }
     }
 }

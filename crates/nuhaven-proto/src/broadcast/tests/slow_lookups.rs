@@ -86,9 +86,9 @@ fn stored_message_that_others_have_delivered_counts_as_missing_while_it_waits() 
     }
     // The delivery is not polled, as if it waited for a lookup or a repair.
     node.broadcast.evaluate_changes(&mut node.log, Permission::All);
-    node.broadcast.set_time(Duration::from_secs(10));
-    assert_eq!(node.broadcast.compute_missing_time(), Duration::from_secs(10));
+    assert_eq!(node.broadcast.list_proof_targets(), [chain[0].slot()]);
+    assert!(node.broadcast.is_target_pending(chain[0].slot()));
     node.broadcast.mark_sender_changed(MemberId(1));
     assert_eq!(node.apply_rules(), [chain[0].reference()]);
-    assert_eq!(node.broadcast.compute_missing_time(), Duration::ZERO);
+    assert!(node.broadcast.list_proof_targets().is_empty() && !node.broadcast.is_target_pending(chain[0].slot()));
 }
