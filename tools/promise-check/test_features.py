@@ -109,6 +109,15 @@ class RuleTest(unittest.TestCase):
         self.assert_state(["state_staleness"], ["open", "shelter", "reply"], 15)
         self.assert_state([], ["open", "shelter"], 15)
 
+    def test_stable_update_is_due_after_five_seconds_and_any_other_after_ten(self) -> None:
+        ids = ["closed", "shelter", "reply"]
+        for time, expected in [(8.5, []), (8.7, ["state_staleness"])]:
+            self.assert_state(expected, ids, time)
+        for update in self.history.updates.values():
+            del update.read_times[1]
+        for time, expected in [(13.4, []), (13.6, ["state_staleness"])]:
+            self.assert_state(expected, ids, time)
+
     def test_entry_outlives_a_gap(self) -> None:
         self.write_log(0, IDS[2:])
         self.assert_state([], ["open", "shelter"], next_cursor="0/last")

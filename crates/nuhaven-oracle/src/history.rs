@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -100,6 +101,8 @@ pub struct Log {
     pub gaps: Vec<Gap>,
     /// This many of the first `gaps` stand for what the node had pruned before the client started.
     pub pruned_gap_count: usize,
+    /// When the node claimed to be current while the client was at the end of its log, in ascending order.
+    pub current_intervals: Vec<Range<Duration>>,
 }
 
 /// A publish request, or a lookup of its update in the outbox, with the response.
@@ -313,6 +316,11 @@ impl Log {
 
     pub fn record_gap(&mut self, at: Duration, sender: usize, first_seq: Seq, last_seq: Seq) {
         self.gaps.push(Gap { at, position: self.deliveries.len(), sender, first_seq, last_seq });
+    }
+
+    pub fn record_current_interval(&mut self, Range { start, end }: Range<Duration>) {
+        let previous = self.current_intervals.pop_if(|previous| previous.end >= start);
+        self.current_intervals.push(previous.map_or(start.max(self.opened_at), |previous| previous.start)..end);
     }
 
     /// Returns, for each message of `catalog`, when this log first delivered it or reported a gap that contains it.

@@ -542,6 +542,18 @@ fn pruning_excuses_only_an_expired_key_or_a_pruned_link() {
 }
 
 #[test]
+fn node_that_claims_to_be_current_has_what_was_stable_five_seconds_earlier() {
+    let mut fixture = Fixture::new();
+    fixture.add_gap();
+    for (start_ms, end_ms, expected) in
+        [(0, 5100, &[][..]), (0, 5101, &[Freshness]), (28_999, 30_000, &[Freshness]), (29_000, 30_000, &[])]
+    {
+        let interval = to_time(start_ms)..to_time(end_ms);
+        fixture.assert_mutation(expected, |run| run.nodes[READER].log.record_current_interval(interval.clone()));
+    }
+}
+
+#[test]
 fn node_finds_what_it_has_not_pruned() {
     let mut fixture = Fixture::new();
     fixture.nodes[READER].missing_ids.push((to_time(1000), fixture.messages[REPLY].id));

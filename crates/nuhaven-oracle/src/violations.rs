@@ -17,6 +17,8 @@ pub enum Promise {
     Totality,
     /// It does so within the time limit.
     TotalityTime,
+    /// A node that claims to be current has what was stable for longer than that limit.
+    Freshness,
     CausalOrder,
     Durability,
     /// No reader gets an id twice, and no update has two ids.

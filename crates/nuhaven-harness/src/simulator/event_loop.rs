@@ -12,7 +12,7 @@ use nuhaven_proto::types::{Class, MemberId, Transmit};
 use nuhaven_store::StoreError;
 use rand::RngExt;
 
-use super::client::Call;
+use super::client::{Call, Client};
 use super::cost::{CounterReadings, Work};
 use super::environment::Environment;
 use super::network::{Packet, decode_own_headers};
@@ -40,6 +40,8 @@ pub struct LoopState {
     sleep_end: Nanos,
     counter_readings: CounterReadings,
     next_status_time: Nanos,
+    /// The last iteration, if the node was ready after it and its client had read the whole log.
+    claimed_at: Option<Duration>,
 }
 
 impl LoopState {
@@ -135,6 +137,12 @@ impl Node {
         let (protocol, state) = (&mut process.protocol, &mut process.state);
         let read_clock_start = self.file_system.read_clock();
         self.monitor.iter().for_each(|monitor| monitor.lock().time = time);
+        // The daemon's HTTP threads answer from the last iteration's results until this one, also after a pause.
+        if let Some((client, claimed_at)) = self.client.as_mut().zip(state.claimed_at)
+            && protocol.engine().get_freshness().is_current(now.monotonic)
+        {
+            client.history.log.record_current_interval(claimed_at..at);
+        }
         if let Some(batch) = state.durable_batch.take() {
             self.monitor.iter().for_each(|monitor| monitor.lock().handle_durable(batch));
             protocol.engine().handle_durable(batch);
@@ -184,7 +192,11 @@ impl Node {
             client.publisher.read_responses(&mut Call { environment, time, now, engine, exchanges, violations });
             own_headers.iter().for_each(|header| client.observe_sending(at, header));
         }
-        if self.first_ready_at.is_none() && protocol.engine().state() == NodeState::Ready {
+        let is_ready = protocol.engine().state() == NodeState::Ready;
+        let has_read_log = |client: &Client| client.has_read_log(&process.disk.reader);
+        state.claimed_at =
+            (is_ready && self.monitor.is_some() && self.client.as_ref().is_some_and(has_read_log)).then_some(at);
+        if self.first_ready_at.is_none() && is_ready {
             self.first_ready_at = Some(time);
         }
         let read_time = to_nanos(self.file_system.read_clock() - read_clock_start);

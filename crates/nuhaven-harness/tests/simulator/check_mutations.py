@@ -208,6 +208,22 @@ MUTATIONS = [
         "Liveness",
     ),
     Mutation(
+        "a proof of being current waits for no target",
+        "sync/freshness.rs",
+        "is_awaited(*target)",
+        "false",
+        "simulator::freshness::node_that_gets_votes_but_no_payloads_is_not_current",
+        "Freshness",
+    ),
+    Mutation(
+        "a proof of being current never expires",
+        "sync/freshness.rs",
+        "self.get_age(now) <= LAG_TIMEOUT",
+        "true",
+        "simulator::freshness::host_that_resumes_from_a_suspend_without_a_network_is_not_current",
+        "Freshness",
+    ),
+    Mutation(
         "a checkpoint covers one record too many",
         "../../nuhaven-node/src/stream/seen.rs",
         "self.find_entry(last).map_or(0, |entry| entry.last.end())",

@@ -8,6 +8,7 @@ mod catch_up;
 mod faults;
 mod following;
 mod forgotten_echoes;
+mod freshness;
 mod model;
 mod observers;
 mod oracle;

@@ -2,6 +2,7 @@
 
 mod availability;
 mod checkpoints;
+mod freshness;
 mod gaps;
 mod identity;
 mod latency;
@@ -54,6 +55,7 @@ pub fn check_history(schedule: &Schedule, history: &History) -> Verdict {
     let mut verdict = Verdict { violations: history.violations.clone(), ..Verdict::default() };
     identity::check_identity(&context, &mut verdict.violations);
     senders::check_chains(&context, &mut verdict.violations);
+    freshness::check_claims(&context, &mut verdict.violations);
     if schedule.publish_limit.is_some() {
         latency::check_percentile(&context, &mut verdict.violations);
     }

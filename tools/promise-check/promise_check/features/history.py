@@ -18,6 +18,8 @@ from ..updates import Attributes, derive_attributes
 FEATURES_DIRECTORY = "features"
 # The totality limit, plus the lag above which a node must say that it is behind.
 MAX_STALENESS_SECONDS = 10
+# A complete state has every update that was stable this long before the request.
+MAX_LAG_SECONDS = 5
 
 Observation = dict[str, Any]
 
@@ -34,6 +36,8 @@ class Update:
     attributes: Attributes
     # The earliest `delivered_at` of any node.
     first_time: float = math.inf
+    # By node, when the recorder last read it. Unlike `delivered_at`, that follows the sync and any disk loss.
+    read_times: dict[int, float] = field(default_factory=dict)
 
 
 class Gap(NamedTuple):
@@ -106,6 +110,7 @@ class History:
             content = Gap(*fields["gap"]) if "gap" in fields else self.updates[fields["id"]]
             if isinstance(content, Update):
                 content.first_time = min(content.first_time, fields["delivered_at"])
+                content.read_times[fields["node"]] = fields["time"]
                 offset = fields["time"] - fields["delivered_at"]
                 self.clock_offsets[fields["node"]] = min(offset, self.clock_offsets.get(fields["node"], offset))
             self.positions[fields["cursor"]] = (log, len(log.lines))
@@ -133,6 +138,15 @@ class History:
             for version, (start_time, end_time) in enumerate(times, 1)
             if start_time <= end and start - MAX_STALENESS_SECONDS <= end_time
         ]
+
+    def find_deadline(self, update: Update) -> float:
+        """Returns the time after which no complete state may lack `update`."""
+        # It is stable once all voters have it, apart from the fifth and the tenth that may be faulty.
+        stable_time = 0.0
+        for roster in self.rosters:
+            times = sorted(update.read_times.get(voter, math.inf) for voter in roster.members - roster.observers)
+            stable_time = max(stable_time, times[len(times) - len(times) // 5 - len(times) // 10 - 1])
+        return min(stable_time + MAX_LAG_SECONDS, update.first_time + MAX_STALENESS_SECONDS)
 
     def find_first_version(self, member: int, version: int) -> int:
         """Returns the version after the last one up to `version` that lacks `member`."""

@@ -5,10 +5,11 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import cache
+from itertools import accumulate
 from operator import attrgetter
 
 from .filters import is_selected
-from .history import MAX_STALENESS_SECONDS, Finding, History, Log, Observation, Update
+from .history import MAX_LAG_SECONDS, MAX_STALENESS_SECONDS, Finding, History, Log, Observation, Update
 
 # The entries of one sender in an answer, by subject.
 Entries = dict[str, Update]
@@ -53,8 +54,10 @@ def is_correct(answer: Observation, entry: Update | None, latest: Update | None)
 class SenderState:
     """The updates of one sender that have a subject, in its order. A revocation has ended those below `first_seq`."""
 
-    def __init__(self, updates: list[Update], first_seq: int) -> None:
+    def __init__(self, updates: list[Update], first_seq: int, find_deadline: Callable[[Update], float]) -> None:
         self.updates = sorted((update for update in updates if update.origin_seq >= first_seq), key=get_seq)
+        # An update is due with any later one of its sender, so these ascend.
+        self.deadlines = list(accumulate(map(find_deadline, reversed(self.updates)), min))[::-1]
         self.by_subject: dict[str, list[Update]] = {update.attributes["subject"]: [] for update in updates}
         for update in self.updates:
             self.by_subject[update.attributes["subject"]].append(update)
@@ -85,8 +88,7 @@ class SenderState:
 
     def is_stale(self, answer: Observation, actual: Entries, known_seq: int) -> bool:
         """`actual` is known to be the state after `known_seq` or later."""
-        deadline = answer["start"] - MAX_STALENESS_SECONDS
-        count = bisect_left(self.updates, deadline, key=lambda update: update.first_time)
+        count = bisect_left(self.deadlines, answer["start"])
         overdue_seq = self.updates[count - 1].origin_seq if count else 0
         return overdue_seq > known_seq and not self.has_prefix(answer, actual, overdue_seq, math.inf)
 
@@ -94,7 +96,8 @@ class SenderState:
 @cache
 def create_state(history: History, sender: int, first_version: int) -> SenderState:
     updates = (update for update in history.updates.values() if update.sender == sender)
-    return SenderState([update for update in updates if "subject" in update.attributes], first_version << VERSION_SHIFT)
+    entries = [update for update in updates if "subject" in update.attributes]
+    return SenderState(entries, first_version << VERSION_SHIFT, history.find_deadline)
 
 
 def check_answer(history: History, answer: Observation) -> Iterator[Finding]:
@@ -128,7 +131,8 @@ def check_answer(history: History, answer: Observation) -> Iterator[Finding]:
             text = f"has {len(differences)} differences from member {sender} after seq {last_seq}: {differences[:3]}"
             yield Finding("state", f"{description} {text}")
         elif "last_cursor" not in answer and all(state.is_stale(answer, actual, min_seq) for state in matching_states):
-            text = f"lacks what member {sender} had delivered over {MAX_STALENESS_SECONDS} s earlier"
+            text = f"lacks an update of member {sender} that was stable over {MAX_LAG_SECONDS} s earlier"
+            text += f", or first delivered over {MAX_STALENESS_SECONDS} s earlier"
             yield Finding("state_staleness", f"{description} {text}")
 
 

@@ -79,6 +79,10 @@ impl Client {
         }
     }
 
+    pub fn has_read_log(&self, reader: &Reader) -> bool {
+        self.cursor.unwrap_or_else(|| reader.get_oldest_cursor()) == reader.get_end_cursor()
+    }
+
     pub fn is_cursor_pruned(&self, reader: &Reader) -> bool {
         self.cursor.is_some_and(|cursor| cursor.position() < reader.get_oldest_cursor().position())
     }

@@ -16,12 +16,14 @@ use super::{Schedule, list_clone_actions};
 use crate::adversary::Behavior;
 use crate::checker::TOTALITY_LIMIT;
 use crate::scenario::{
-    Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles, get_min_voter_count,
+    Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles, create_rng, get_min_voter_count,
 };
 use crate::simulator::{Action, DiskSpeed, Options, Throttle, get_value_name};
 
 /// Above the honest load. Floods fill it, so a larger one only makes a schedule slower to simulate.
 const BUDGET: Budget = Budget { messages_per_second: 600, bytes_per_second: 2 << 20 };
+/// The share of the schedules that end their safety phase with a suspended host.
+const SUSPEND_SHARE: f64 = 0.15;
 const DAY_MICROS: i64 = 86_400_000_000;
 
 /// A fault together with the action that ends it.
@@ -100,6 +102,11 @@ pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
     generator.add_episode(Episode::OutageBeyondRetention);
     let mut features: Vec<_> = generator.episodes.iter().map(get_value_name).collect();
     features.extend(roles.iter().find_map(|role| role.behavior.clone()));
+    // Its own generator leaves the schedules of the other seeds as they are.
+    if create_rng(seed, "suspend").random_bool(SUSPEND_SHARE) {
+        generator.add_suspend();
+        features.push("suspend".into());
+    }
     features.extend(has_unequal_retention.then(|| "unequal-retention".into()));
     arguments.duration = generator.end as f64 / 1e3;
     arguments.node_count += generator.options.joining_node_count;
@@ -302,6 +309,24 @@ impl Generator {
         self.episodes.push(episode);
         self.add_publications_before(start, node);
         self.add_publications_before(end, node);
+    }
+
+    /// A host sleeps for longer than its proof of being current lasts, and its network returns only after it has resumed.
+    /// Unlike in a pause, no datagram waits in its socket. The daemon's clock continues in a suspend.
+    fn add_suspend(&mut self) {
+        let node = *self.honest.choose(&mut self.rng).expect("there are honest nodes");
+        let start = self.rng.random_range(0..self.end);
+        let resumed_at = start + TOTALITY_LIMIT.as_millis() as u64 + self.rng.random_range(500..5000);
+        let connected_at = resumed_at + self.rng.random_range(0..3000);
+        let operations = [
+            (start, Operation::Partition),
+            (start, Operation::Pause),
+            (resumed_at, Operation::Resume),
+            (connected_at, Operation::Heal),
+        ];
+        self.actions.extend(operations.map(|(at, operation)| (at, Action::Trace(operation, vec![node]))));
+        self.publications.extend(self.honest.iter().take(2).map(|&sender| (start, sender)));
+        self.end = self.end.max(connected_at);
     }
 
     /// Makes `node` publish so shortly before `at` that its messages are still in flight then.

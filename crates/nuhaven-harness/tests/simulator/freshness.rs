@@ -1,0 +1,109 @@
+//! A node is current only by proof, and a healthy network renews that proof cheaply and on time.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume};
+use nuhaven_harness::simulator::{Action, Options, Simulation};
+use nuhaven_proto::engine::NodeState;
+use nuhaven_proto::types::Class;
+
+use crate::support::{HONEST, NODE_COUNT, Script, SimulationExt, parse_scenario};
+
+const READER: usize = 0;
+const OBSERVER: usize = NODE_COUNT;
+const STEP_MS: usize = 20;
+
+fn start_with_observer(load_ms: Range<u64>) -> Simulation {
+    let mut script = Script::new().with_load(load_ms, READER + 1..HONEST.end);
+    script.arguments.node_count += 1;
+    script.options.observers = [OBSERVER].into();
+    script.start()
+}
+
+/// The format is that which check_mutations.py expects.
+fn assert_no_violation(simulation: Simulation) {
+    let violations = simulation.finish().violations;
+    assert!(violations.is_empty(), "violated: {:?}\n{:#?}", violations.counts, violations.examples);
+}
+
+fn get_lag(simulation: &mut Simulation, node: usize) -> Duration {
+    simulation.get_engine(node).get_status().lag
+}
+
+fn assert_no_alarm(simulation: &mut Simulation, interval_ms: Range<u64>) {
+    let nodes = Vec::from_iter(simulation.scenario().honest_nodes());
+    for at_ms in interval_ms.step_by(STEP_MS) {
+        simulation.run_until_ms(at_ms);
+        for &node in &nodes {
+            let status = simulation.get_engine(node).get_status();
+            assert!(status.state == NodeState::Ready && status.lag.is_zero(), "node {node} at {at_ms} ms: {status:?}");
+        }
+    }
+}
+
+fn count_probes(simulation: &mut Simulation, interval_ms: Range<u64>) -> u64 {
+    let [first_count, last_count] = [interval_ms.start, interval_ms.end].map(|at_ms| {
+        simulation.run_until_ms(at_ms);
+        simulation.get_engine(READER).get_counters().probes
+    });
+    last_count - first_count
+}
+
+#[test]
+fn node_that_gets_votes_but_no_payloads_is_not_current() {
+    let mut simulation = start_with_observer(1000..1500);
+    simulation.apply_at(500, Action::SuspendTimeLimits(vec![READER, OBSERVER]));
+    simulation.set_packet_filter(Some(Box::new(|packet| {
+        packet.class <= Class::Control || ![READER, OBSERVER].contains(&packet.receiver.index())
+    })));
+    simulation.run_until_ms(10_000);
+    let lags = [READER, OBSERVER].map(|node| get_lag(&mut simulation, node));
+    simulation.set_packet_filter(None);
+    simulation.apply_action(&Action::SuspendTimeLimits(Vec::new()));
+    assert_no_alarm(&mut simulation, 15_000..16_000);
+    assert_no_violation(simulation);
+    assert!(lags.iter().all(|lag| lag.as_secs() >= 8), "lags {lags:?}");
+}
+
+#[test]
+fn host_that_resumes_from_a_suspend_without_a_network_is_not_current() {
+    let mut simulation = start_with_observer(1000..1500);
+    for (at_ms, operation) in [(500, Partition), (500, Pause), (10_000, Resume), (11_000, Heal)] {
+        simulation.apply_operation_at(at_ms, operation, [READER, OBSERVER]);
+    }
+    assert_no_alarm(&mut simulation, 16_000..17_000);
+    assert_no_violation(simulation);
+}
+
+#[test]
+fn cold_start_ends_with_a_proof() {
+    let mut simulation = Script::new().with_load(0..500, HONEST).start();
+    simulation.apply_operation_at(2000, Kill, HONEST);
+    simulation.apply_operation_at(2000, Restart, 0..8);
+    simulation.apply_operation_at(20_000, Restart, 8..HONEST.end);
+    assert_no_alarm(&mut simulation, 24_000..30_000);
+}
+
+#[test]
+fn healthy_network_reports_no_lag_with_satellites_observers_and_attackers() {
+    for (rate, duration, behavior) in [(0.05, 90, "silent"), (1.0, 40, "mixed"), (100.0, 12, "withhold,equivocate,lie")]
+    {
+        let options = format!("--nodes 22 --satellite 0.15 --byzantine 0.15 --behavior {behavior}");
+        let scenario = parse_scenario(&format!("{options} --rate {rate} --duration {duration}"));
+        let observers = Vec::from_iter(scenario.honest_nodes()).into_iter().rev().take(2).collect();
+        let mut simulation = Simulation::new(scenario, Options { observers, ..Options::default() }).unwrap();
+        assert_no_alarm(&mut simulation, 2000..1000 * duration);
+    }
+}
+
+#[test]
+fn idle_node_probes_each_voter_every_two_seconds_and_a_busy_one_only_in_turn() {
+    let mut simulation =
+        Simulation::new(parse_scenario("--nodes 30 --rate 50 --duration 16"), Options::default()).unwrap();
+    let [busy_count, idle_count] =
+        [6000..16_000, 20_000..30_000].map(|interval| count_probes(&mut simulation, interval));
+    let (in_turn_count, voter_count) = (40, simulation.get_engine(READER).sample().len() as u64);
+    assert!(busy_count <= in_turn_count + voter_count, "busy_count {busy_count}");
+    assert!((4 * voter_count..=in_turn_count + 5 * voter_count).contains(&idle_count), "idle_count {idle_count}");
+}
