@@ -40,6 +40,7 @@ pub struct EventLoop {
     next_heartbeat_refresh: Duration,
     /// Set at the end of the recovery.
     start_deadline: Option<Duration>,
+    has_been_current: bool,
 }
 
 /// The input of the status document and of the metrics.
@@ -93,6 +94,7 @@ impl EventLoop {
             logged_state: NodeState::Recovering,
             next_heartbeat_refresh: Duration::ZERO,
             start_deadline: None,
+            has_been_current: false,
         }
     }
 
@@ -138,13 +140,14 @@ impl EventLoop {
     }
 
     /// Clients expect that a node which was ready signs their updates even if it is cut off next, and that takes a fence.
-    /// They also expect it to be current, and in a cold start the first proof follows the recovery of a quorum.
+    /// They also expect it to be current, and the first proof follows the recovery.
     /// The wait is bounded, because a node delivers without either, and a large federation spreads its fences over 18 s.
     fn is_starting(&mut self) -> bool {
         let deadline = *self.start_deadline.get_or_insert(self.now.monotonic + STALL_TIMEOUT);
         let engine = self.protocol.engine();
         let is_awaiting_fence = !engine.is_history_known() && engine.get_send_error().is_none();
-        self.now.monotonic < deadline && (is_awaiting_fence || !engine.get_freshness().has_proof())
+        self.has_been_current |= engine.get_freshness().is_current(self.now.monotonic);
+        self.now.monotonic < deadline && (is_awaiting_fence || !self.has_been_current)
     }
 
     pub(super) fn refresh_snapshot(&mut self) {

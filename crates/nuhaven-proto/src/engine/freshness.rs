@@ -1,6 +1,7 @@
 //! Routes the voters' stream times and the undelivered slots to the proof of being current.
 
 use super::{Engine, Freshness, NodeState};
+use crate::sample::Voter;
 use crate::sync::DeliveredCounts;
 use crate::types::MemberId;
 
@@ -38,16 +39,16 @@ impl Engine {
 
     /// Lists the voters whose probes renew the proof, apart from `probed_members`. Both are probed now.
     pub(super) fn poll_renewal_probes(&mut self, probed_members: &[MemberId]) -> Vec<MemberId> {
-        let (now, samples, is_ready) = (self.now.monotonic, self.broadcast.samples(), self.state() == NodeState::Ready);
+        let (now, samples) = (self.now.monotonic, self.broadcast.samples());
+        // A node that is known to be behind leaves its link to the backlog.
+        let is_suspended = self.state() != NodeState::Ready || self.get_freshness().is_behind(now);
         let list_voters = |members: &[MemberId]| Vec::from_iter(members.iter().filter_map(|&id| samples.get_voter(id)));
         list_voters(probed_members).into_iter().for_each(|voter| self.stream_times.record_probe(now, voter));
-        // `liveness` probes every voter of a disconnected node.
-        let voters = samples.voters().iter().copied().filter(|voter| {
-            voter.member != self.member_id
-                && (voter.is_in_committee || !self.following.is_following())
-                && !self.liveness.is_disconnected()
-        });
-        let members = self.stream_times.list_due_probes(now, voters, self.liveness.median_round_trip_time(), is_ready);
+        let is_subscribed = |voter: &Voter| voter.is_in_committee || !self.following.is_following();
+        let voters =
+            samples.voters().iter().copied().filter(|voter| voter.member != self.member_id).filter(is_subscribed);
+        let members =
+            self.stream_times.list_due_probes(now, voters, self.liveness.median_round_trip_time(), is_suspended);
         list_voters(&members).into_iter().for_each(|voter| self.stream_times.record_probe(now, voter));
         members
     }

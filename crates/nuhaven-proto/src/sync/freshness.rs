@@ -26,10 +26,6 @@ pub struct Freshness {
 }
 
 impl Freshness {
-    pub fn has_proof(&self) -> bool {
-        self.has_proof
-    }
-
     /// Returns whether the node has every update that was stable [`LAG_TIMEOUT`] before `now`.
     pub fn is_current(&self, now: Duration) -> bool {
         self.has_proof && self.get_age(now) <= LAG_TIMEOUT
@@ -44,11 +40,15 @@ impl Freshness {
         now.saturating_sub(self.awaited_since.unwrap_or(now))
     }
 
+    /// Returns whether a round has outlasted the time in which the next one is due.
+    pub fn is_behind(&self, now: Duration) -> bool {
+        self.get_wait_time(now) > RENEWAL_INTERVAL
+    }
+
     /// Returns the age of the proof, or zero while its renewal is on schedule: clients take zero for "up to date". A round
     /// is due after one [`RENEWAL_INTERVAL`], and may take another.
     pub fn get_lag(&self, now: Duration) -> Duration {
-        let is_on_schedule =
-            self.has_proof && self.get_age(now) <= 2 * RENEWAL_INTERVAL && self.get_wait_time(now) <= RENEWAL_INTERVAL;
+        let is_on_schedule = self.has_proof && self.get_age(now) <= 2 * RENEWAL_INTERVAL && !self.is_behind(now);
         if is_on_schedule { Duration::ZERO } else { self.get_age(now) }
     }
 }

@@ -54,8 +54,8 @@ pub struct StreamTimes {
     /// Indexed by [`Voter::number`].
     streams: Vec<StreamTime>,
     quorum_time: Option<Duration>,
-    /// The last time at which this node was recovering or disconnected.
-    unready_at: Duration,
+    /// The last time at which this node had no use for a renewal.
+    suspended_at: Duration,
 }
 
 impl StreamTimes {
@@ -148,23 +148,23 @@ impl StreamTimes {
 
     /// Lists the `voters` to probe now: once per [`RENEWAL_INTERVAL`], those whose frames do not keep their time recent.
     ///
-    /// While the quorum's time is overdue, silent voters are retried, for [`LAG_TIMEOUT`] after that time or after the node
-    /// has become ready. Voters whose frames arrive late are not, so an overload causes no more probes than an idle network.
+    /// While the quorum's time is overdue, silent voters are retried, for [`LAG_TIMEOUT`] after that time or after the last
+    /// call with `is_suspended`. Voters whose frames arrive late are not, so an overload causes no more probes than an idle network.
     pub fn list_due_probes(
         &mut self,
         now: Duration,
         voters: impl Iterator<Item = Voter>,
         round_trip_time: Duration,
-        is_ready: bool,
+        is_suspended: bool,
     ) -> Vec<MemberId> {
-        if !is_ready {
-            self.unready_at = now;
+        if is_suspended {
+            self.suspended_at = now;
+            return Vec::new();
         }
         let is_older = |time: Option<Duration>, age: Duration| time.is_none_or(|time| now >= time + age);
         let retry_delay = RENEWAL_INTERVAL.min(round_trip_time + REPLY_SLACK);
-        let may_retry = is_ready
-            && is_older(self.quorum_time, RENEWAL_INTERVAL)
-            && !is_older(self.quorum_time.max(Some(self.unready_at)), LAG_TIMEOUT);
+        let may_retry = is_older(self.quorum_time, RENEWAL_INTERVAL)
+            && !is_older(self.quorum_time.max(Some(self.suspended_at)), LAG_TIMEOUT);
         let is_due = |voter: &Voter| {
             let StreamTime { complete_as_of, last_frame, probed_at, .. } = *self.get_stream(*voter);
             let is_outdated = is_older(complete_as_of[0].max(complete_as_of[1]), RENEWAL_INTERVAL);
@@ -230,7 +230,7 @@ mod tests {
         fn send_probes(&mut self, now_ms: u64) -> usize {
             let (now, voters) = (Duration::from_millis(now_ms), self.samples.voters().to_vec());
             self.get_quorum_time_ms();
-            let members = self.times.list_due_probes(now, voters.into_iter(), ROUND_TRIP_TIME, true);
+            let members = self.times.list_due_probes(now, voters.into_iter(), ROUND_TRIP_TIME, false);
             members.iter().for_each(|&member| self.times.record_probe(now, self.samples.get_voter(member).unwrap()));
             members.len()
         }
