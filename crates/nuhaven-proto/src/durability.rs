@@ -61,6 +61,8 @@ pub enum EntryKind {
     Promise = 2,
     /// The id and the original of a delivered own carrier whose update is not stable. Its number is the carrier's `seq`.
     Carrier = 3,
+    /// The updates below the gaps of one chain that had a record.
+    DeliveredRanges = 4,
 }
 
 impl EntryKind {

@@ -8,6 +8,7 @@ mod broadcast;
 pub mod config;
 mod cpu_features;
 pub mod current_state;
+mod delivered_ranges;
 mod durability;
 pub mod engine;
 mod fence;

@@ -71,6 +71,31 @@ fn pruned_update_is_delivered_and_one_in_a_gap_is_missing() {
 }
 
 #[test]
+fn pruned_updates_before_and_between_gaps_stay_delivered_after_a_restart() {
+    let mut simulation = Script::new().with_load(0..50_000, 0..2).with_retention(3000).start();
+    let mut updates = Vec::new();
+    for start_ms in [2000, 24_000] {
+        simulation.apply_operation_at(start_ms, Operation::Kill, [5]);
+        simulation.apply_operation_at(start_ms, Operation::Restart, [5]);
+        simulation.apply_operation_at(start_ms + 1500, Operation::Kill, [5]);
+        updates.push((get_last_update(&simulation, 5), vec![]));
+        simulation.run_until_ms(start_ms + 4000);
+        updates.push((get_last_update(&simulation, 1), list_members([5])));
+        simulation.apply_operation_at(start_ms + 12_000, Operation::Restart, [5]);
+    }
+    [Operation::Kill, Operation::Restart]
+        .into_iter()
+        .for_each(|operation| simulation.apply_operation_at(55_000, operation, [5]));
+    simulation.run_until_ms(58_000);
+    for (update, expected_missing) in updates {
+        assert!(simulation.get_reader(5).find_by_id(update.id).unwrap().is_none(), "{update:?} is not pruned");
+        let (result, _) = run_survey(&mut simulation, 1, update);
+        assert_eq!((result.delivered.len() + result.missing.len(), result.missing), (16, expected_missing));
+    }
+    simulation.assert_promises();
+}
+
+#[test]
 #[ignore = "a measurement that takes minutes and gigabytes; set NODE_COUNT, and use --release --nocapture"]
 fn survey_of_a_large_network_takes_less_than_5_seconds() {
     let node_count: usize = std::env::var("NODE_COUNT").map_or(3000, |text| text.parse().unwrap());

@@ -5,7 +5,7 @@
 //! | `publisher` | Keeps this node's updates, signs each once, and carries it until it is stable |
 //! | `fence` | This node's requests for a new term, and its promises to others |
 //! | `stability` | Which slots and updates most members have delivered |
-//! | `receipts` | Which members have delivered an update |
+//! | `receipts`, `delivered_ranges` | Which members have delivered an update; which pruned ones this node has |
 //! | `relay` | Spreads messages as coded shards, in the fair order of `flow` |
 //! | `payloads` | Verifies arrivals in batches |
 //! | `broadcast` | Votes, decides and delivers |
@@ -56,6 +56,7 @@ use rand_chacha::ChaCha12Rng;
 use crate::broadcast::Broadcast;
 use crate::config::Limits;
 use crate::current_state::CurrentState;
+use crate::delivered_ranges::DeliveredRanges;
 use crate::durability::Durability;
 use crate::fence::{Acceptor, Proposer};
 use crate::flow::{Allowances, Pacer, Timer, Traffic, Usage};
@@ -162,6 +163,7 @@ pub struct Engine {
     proposer: Proposer,
     acceptor: Acceptor,
     receipts: Receipts,
+    delivered_ranges: DeliveredRanges,
     stability: Stability,
     relay: Relay,
     usage: Usage,
@@ -248,6 +250,7 @@ impl Engine {
             proposer: Proposer::default(),
             acceptor: Acceptor::new(&recovered),
             receipts: Receipts::default(),
+            delivered_ranges: DeliveredRanges::new(&recovered),
             stability: Stability::default(),
             broadcast,
             requester: Requester::default(),

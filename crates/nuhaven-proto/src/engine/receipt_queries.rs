@@ -63,11 +63,12 @@ impl Engine {
 
     /// A pruned update counts as delivered, unless a gap may have skipped it.
     fn poll_is_delivered(&mut self, peer: MemberId, update: MessageRef) -> Poll<bool> {
-        let may_be_in_gap = update.slot.index() < self.durability.log().storage.get_gap_floor(update.slot)
-            || self.broadcast.recorded().is_below_carrier_gap(update.slot);
+        let may_be_in_gap =
+            !self.delivered_ranges.contains(self.durability.log(), self.broadcast.recorded(), update.slot);
         let history = &mut LogHistory::new(self.durability.log(), &mut self.lookups, Purpose::Query);
-        if may_be_in_gap {
-            return history.poll_recorded_id(peer, update).map(|id| id == Some(update.id));
+        if may_be_in_gap && self.broadcast.recorded().is_below_end(update.slot) {
+            let has_state_entry = history.contains_state_entry(update);
+            return history.poll_recorded_id(peer, update).map(|id| has_state_entry || id == Some(update.id));
         }
         let state = self.broadcast.poll_update_state(peer, update, history);
         state.map(|state| matches!(state, UpdateState::Recorded | UpdateState::Unretained))

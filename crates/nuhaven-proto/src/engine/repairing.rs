@@ -485,6 +485,7 @@ impl Engine {
     fn skip_history(&mut self, gap: Gap) {
         let first = gap.last.with_index(gap.first_index);
         tracing::warn!(?first, last = ?gap.last, "skipping history that no member serves");
+        self.delivered_ranges.save_ranges(self.durability.log(), self.broadcast.recorded(), gap);
         let last_origin = self.skip_carried_updates(gap.last);
         if first.sender == self.member_id {
             self.handle_own_gap(gap);
