@@ -58,3 +58,17 @@ fn node_in_state_ready_fails_the_readiness_check_while_it_lags() {
     assert_eq!(node.get("/readyz").expect_json::<Problem>(503).code, "lagging");
     network.nodes[1].get("/readyz").expect_status(200);
 }
+
+#[test]
+fn node_without_a_proof_of_being_current_answers_no_404_for_a_message() {
+    let mut network = Network::start(4, |_| {});
+    let path = format!("/v1/messages/{}", "ab".repeat(32));
+    network.nodes[0].wait_for_status(&path, 404);
+    network.nodes[1..].iter_mut().for_each(|node| node.stop());
+    network.nodes[0].wait_for_status("/readyz", 503);
+    for suffix in ["", "/payload", "/receipts", "/replies"] {
+        network.nodes[0].get(&format!("{path}{suffix}")).expect_problem(503, "cut off");
+    }
+    network.start_stopped_nodes();
+    network.nodes[0].wait_for_status(&path, 404);
+}
