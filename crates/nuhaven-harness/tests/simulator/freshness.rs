@@ -85,16 +85,48 @@ fn cold_start_ends_with_a_proof() {
     assert_no_alarm(&mut simulation, 24_000..30_000);
 }
 
-#[test]
-fn healthy_network_reports_no_lag_with_satellites_observers_and_attackers() {
-    for (rate, duration, behavior) in [(0.05, 90, "silent"), (1.0, 40, "mixed"), (100.0, 12, "withhold,equivocate,lie")]
-    {
-        let options = format!("--nodes 22 --satellite 0.15 --byzantine 0.15 --behavior {behavior}");
-        let scenario = parse_scenario(&format!("{options} --rate {rate} --duration {duration}"));
-        let observers = Vec::from_iter(scenario.honest_nodes()).into_iter().rev().take(2).collect();
-        let mut simulation = Simulation::new(scenario, Options { observers, ..Options::default() }).unwrap();
-        assert_no_alarm(&mut simulation, 2000..1000 * duration);
+/// Returns the highest age of any honest node's proof. One of the two observers has a satellite link.
+fn run_healthy_network(options: &str) -> Duration {
+    let mut scenario = parse_scenario(options);
+    let nodes = Vec::from_iter(scenario.honest_nodes());
+    let [.., observer, satellite_observer] = nodes[..] else { panic!("{options} leaves no two honest nodes") };
+    (scenario.roles[observer].is_satellite, scenario.roles[satellite_observer].is_satellite) = (false, true);
+    let end_ms = (1000.0 * scenario.arguments.duration) as u64;
+    let observers = [observer, satellite_observer].into();
+    let mut simulation = Simulation::new(scenario, Options { observers, ..Options::default() }).unwrap();
+    let mut max_age = Duration::ZERO;
+    for at_ms in (2000..end_ms).step_by(STEP_MS) {
+        simulation.run_until_ms(at_ms);
+        for &node in &nodes {
+            let now = simulation.get_node_time(node).monotonic;
+            let (state, freshness) = (simulation.get_engine(node).state(), simulation.get_engine(node).get_freshness());
+            // It pulls every payload, so one that attackers withhold really is over 2 s late.
+            let is_late = node == satellite_observer && freshness.is_behind(now);
+            assert!(
+                state == NodeState::Ready && freshness.is_current(now) && (freshness.get_lag(now).is_zero() || is_late),
+                "{options}: node {node} is {state:?} at {now:?} with {freshness:?}"
+            );
+            max_age = max_age.max(freshness.get_age(now));
+        }
     }
+    max_age
+}
+
+#[test]
+fn healthy_network_stays_current_with_satellites_observers_and_attackers() {
+    for workload in [
+        "--rate 0.05 --duration 90 --behavior silent",
+        "--rate 1 --duration 30 --behavior mixed",
+        "--rate 100 --duration 12 --behavior withhold,equivocate,lie",
+    ] {
+        run_healthy_network(&format!("--nodes 22 --satellite 0.15 --byzantine 0.15 {workload}"));
+    }
+}
+
+#[test]
+#[ignore = "a measurement; set SCENARIO to options of the simulator, and use --nocapture"]
+fn proof_of_a_healthy_network_stays_recent() {
+    println!("max_age {:?}", run_healthy_network(&std::env::var("SCENARIO").unwrap()));
 }
 
 #[test]

@@ -32,8 +32,8 @@ struct StreamTime {
     /// A reply's position that is not applied yet, and the send time of its probe.
     awaited: Option<(StreamPosition, Duration)>,
     last_frame: Option<LastFrame>,
-    /// Its last reply was counted. Reports come from members that follow or recover too.
-    is_counted: bool,
+    /// Whether its last reply was counted. Reports come from members that follow or recover too.
+    is_counted: Option<bool>,
     probed_at: Option<Duration>,
 }
 
@@ -82,7 +82,7 @@ impl StreamTimes {
         applied: StreamPosition,
     ) {
         let stream = self.get_stream(voter);
-        stream.is_counted = position.is_some();
+        stream.is_counted = Some(position.is_some());
         // The nonce wraps after 71 minutes, for which a reply can wait in the socket of a paused process.
         let Some((position, last_probed_at)) = position.zip(stream.probed_at) else { return };
         stream.apply_position(applied);
@@ -108,7 +108,7 @@ impl StreamTimes {
             .filter(|&time| time <= now);
         let time = &mut stream.complete_as_of[position.kind as usize];
         if let Some(min_send_time) = by_clock.max(*time)
-            && (position.kind == StreamKind::Votes || stream.is_counted)
+            && (position.kind == StreamKind::Votes || stream.is_counted == Some(true))
         {
             *time = Some(min_send_time);
             stream.last_frame = Some(LastFrame { stream: position.stream, sent_at_ms, min_send_time, applied_at: now });
@@ -165,8 +165,9 @@ impl StreamTimes {
         let retry_delay = RENEWAL_INTERVAL.min(round_trip_time + REPLY_SLACK);
         let may_retry = is_older(self.quorum_time, RENEWAL_INTERVAL)
             && !is_older(self.quorum_time.max(Some(self.suspended_at)), LAG_TIMEOUT);
+        let needs_all_voters = is_older(self.quorum_time, RENEWAL_INTERVAL + retry_delay);
         let is_due = |voter: &Voter| {
-            let StreamTime { complete_as_of, last_frame, probed_at, .. } = *self.get_stream(*voter);
+            let StreamTime { complete_as_of, last_frame, is_counted, probed_at, .. } = *self.get_stream(*voter);
             let is_outdated = is_older(complete_as_of[0].max(complete_as_of[1]), RENEWAL_INTERVAL);
             match last_frame.filter(|frame| now < frame.applied_at + RENEWAL_INTERVAL) {
                 // The first frame after a silence is dated by the earlier probe, and so are its successors until the next.
@@ -174,6 +175,8 @@ impl StreamTimes {
                     let is_imprecise = frame.applied_at > frame.min_send_time + 2 * retry_delay;
                     (is_outdated || is_imprecise) && is_older(probed_at, RENEWAL_INTERVAL)
                 }
+                // A member that follows or recovers has no capacity to spare.
+                None if is_counted == Some(false) && !needs_all_voters => false,
                 None => is_outdated && is_older(probed_at, if may_retry { retry_delay } else { RENEWAL_INTERVAL }),
             }
         };
@@ -274,6 +277,14 @@ mod tests {
             probe_count
         });
         assert_eq!(probe_counts, [0, 100, 100]);
+    }
+
+    #[test]
+    fn member_that_does_not_vote_is_probed_only_if_the_others_form_no_quorum() {
+        let mut streams = TestStreams::new();
+        streams.answer_probes(10, 0, 1);
+        streams.times.record_reply(streams.samples.voters()[9], Duration::ZERO, None, create_position(1));
+        assert_eq!([2000, 2500].map(|now_ms| streams.send_probes(now_ms)), [9, 10]);
     }
 
     #[test]
