@@ -162,13 +162,15 @@ impl StreamTimes {
             return Vec::new();
         }
         let is_older = |time: Option<Duration>, age: Duration| time.is_none_or(|time| now >= time + age);
-        let retry_delay = RENEWAL_INTERVAL.min(round_trip_time + REPLY_SLACK);
+        // The replies are due after `RENEWAL_INTERVAL`, so that a satellite link leaves a round as much time as any other.
+        let interval = RENEWAL_INTERVAL - round_trip_time.min(RENEWAL_INTERVAL / 2);
+        let retry_delay = interval.min(round_trip_time + REPLY_SLACK);
         let may_retry = is_older(self.quorum_time, RENEWAL_INTERVAL)
             && !is_older(self.quorum_time.max(Some(self.suspended_at)), LAG_TIMEOUT);
-        let needs_all_voters = is_older(self.quorum_time, RENEWAL_INTERVAL + retry_delay);
+        let needs_all_voters = is_older(self.quorum_time, RENEWAL_INTERVAL * 3 / 2);
         let is_due = |voter: &Voter| {
             let StreamTime { complete_as_of, last_frame, is_counted, probed_at, .. } = *self.get_stream(*voter);
-            let is_outdated = is_older(complete_as_of[0].max(complete_as_of[1]), RENEWAL_INTERVAL);
+            let is_outdated = is_older(complete_as_of[0].max(complete_as_of[1]), interval);
             match last_frame.filter(|frame| now < frame.applied_at + RENEWAL_INTERVAL) {
                 // The first frame after a silence is dated by the earlier probe, and so are its successors until the next.
                 Some(frame) => {
@@ -177,7 +179,7 @@ impl StreamTimes {
                 }
                 // A member that follows or recovers has no capacity to spare.
                 None if is_counted == Some(false) && !needs_all_voters => false,
-                None => is_outdated && is_older(probed_at, if may_retry { retry_delay } else { RENEWAL_INTERVAL }),
+                None => is_outdated && is_older(probed_at, if may_retry { retry_delay } else { interval }),
             }
         };
         voters.filter(is_due).map(|voter| voter.member).collect()
@@ -284,7 +286,7 @@ mod tests {
         let mut streams = TestStreams::new();
         streams.answer_probes(10, 0, 1);
         streams.times.record_reply(streams.samples.voters()[9], Duration::ZERO, None, create_position(1));
-        assert_eq!([2000, 2500].map(|now_ms| streams.send_probes(now_ms)), [9, 10]);
+        assert_eq!([2000, 2500, 3000].map(|now_ms| streams.send_probes(now_ms)), [9, 9, 10]);
     }
 
     #[test]
