@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use nuhaven_harness::checker::TOTALITY_LIMIT;
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume};
 use nuhaven_harness::simulator::{Action, Options, Simulation};
 use nuhaven_proto::engine::NodeState;
@@ -85,8 +86,16 @@ fn cold_start_ends_with_a_proof() {
     assert_no_alarm(&mut simulation, 24_000..30_000);
 }
 
-/// Returns the highest age of any honest node's proof. One of the two observers has a satellite link.
-fn run_healthy_network(options: &str) -> Duration {
+/// The worst values of one class of honest nodes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Alarms {
+    max_age: Duration,
+    max_wait_time: Duration,
+    max_lag: Duration,
+}
+
+/// Returns the alarms of the nodes without a satellite link, of the voters with one, and of an observer with one.
+fn measure_alarms(options: &str) -> [Alarms; 3] {
     let mut scenario = parse_scenario(options);
     let nodes = Vec::from_iter(scenario.honest_nodes());
     let [.., observer, satellite_observer] = nodes[..] else { panic!("{options} leaves no two honest nodes") };
@@ -94,39 +103,58 @@ fn run_healthy_network(options: &str) -> Duration {
     let end_ms = (1000.0 * scenario.arguments.duration) as u64;
     let observers = [observer, satellite_observer].into();
     let mut simulation = Simulation::new(scenario, Options { observers, ..Options::default() }).unwrap();
-    let mut max_age = Duration::ZERO;
+    let mut alarms_by_class = [Alarms::default(); 3];
     for at_ms in (2000..end_ms).step_by(STEP_MS) {
         simulation.run_until_ms(at_ms);
         for &node in &nodes {
+            let class =
+                usize::from(simulation.scenario().roles[node].is_satellite) + usize::from(node == satellite_observer);
             let now = simulation.get_node_time(node).monotonic;
-            let (state, freshness) = (simulation.get_engine(node).state(), simulation.get_engine(node).get_freshness());
-            // It pulls every payload, so one that attackers withhold really is over 2 s late.
-            let is_late = node == satellite_observer && freshness.is_behind(now);
-            assert!(
-                state == NodeState::Ready && freshness.is_current(now) && (freshness.get_lag(now).is_zero() || is_late),
-                "{options}: node {node} is {state:?} at {now:?} with {freshness:?}"
-            );
-            max_age = max_age.max(freshness.get_age(now));
+            let (alarms, engine) = (&mut alarms_by_class[class], simulation.get_engine(node));
+            assert_eq!(engine.state(), NodeState::Ready, "{options}: node {node} at {at_ms} ms");
+            alarms.max_age = alarms.max_age.max(engine.get_freshness().get_age(now));
+            alarms.max_wait_time = alarms.max_wait_time.max(engine.get_freshness().get_wait_time(now));
+            alarms.max_lag = alarms.max_lag.max(engine.get_freshness().get_lag(now));
         }
     }
-    max_age
+    alarms_by_class
 }
 
+const SATELLITE_NETWORK: &str = "--nodes 22 --satellite 0.15 --byzantine 0.15";
+
 #[test]
-fn healthy_network_stays_current_with_satellites_observers_and_attackers() {
+fn quiet_network_with_satellites_and_observers_reports_no_lag() {
+    for workload in ["--rate 0.05 --duration 90", "--rate 1 --duration 30"] {
+        let alarms = measure_alarms(&format!("{SATELLITE_NETWORK} --behavior silent {workload}"));
+        assert!(alarms.iter().all(|alarms| alarms.max_lag.is_zero()), "{workload}: {alarms:?}");
+    }
+}
+
+/// Pulling a payload over a satellite link can take over 2 s, and that lag is real.
+#[test]
+fn load_and_attackers_cause_a_lag_only_where_a_message_is_two_seconds_late() {
     for workload in [
-        "--rate 0.05 --duration 90 --behavior silent",
+        "--rate 100 --duration 12",
         "--rate 1 --duration 30 --behavior mixed",
         "--rate 100 --duration 12 --behavior withhold,equivocate,lie",
     ] {
-        run_healthy_network(&format!("--nodes 22 --satellite 0.15 --byzantine 0.15 {workload}"));
+        let [terrestrial, voters, observer] = measure_alarms(&format!("{SATELLITE_NETWORK} {workload}"));
+        assert!(
+            terrestrial.max_lag.is_zero() && voters.max_age <= TOTALITY_LIMIT,
+            "{workload}: {terrestrial:?}, {voters:?}"
+        );
+        for alarms in [voters, observer] {
+            assert!(alarms.max_lag.is_zero() || alarms.max_wait_time.as_secs() >= 2, "{workload}: {alarms:?}");
+        }
     }
 }
 
 #[test]
 #[ignore = "a measurement; set SCENARIO to options of the simulator, and use --nocapture"]
 fn proof_of_a_healthy_network_stays_recent() {
-    println!("max_age {:?}", run_healthy_network(&std::env::var("SCENARIO").unwrap()));
+    let alarms = measure_alarms(&std::env::var("SCENARIO").unwrap());
+    println!("terrestrial, satellite voters, satellite observer: {alarms:.2?}");
+    assert!(alarms[0].max_lag.is_zero());
 }
 
 #[test]

@@ -47,6 +47,7 @@ impl Engine {
         let is_subscribed = |voter: &Voter| voter.is_in_committee || !self.following.is_following();
         let voters =
             samples.voters().iter().copied().filter(|voter| voter.member != self.member_id).filter(is_subscribed);
+        let voters = voters.map(|voter| (voter, self.liveness.is_responsive(now, voter.member)));
         let members =
             self.stream_times.list_due_probes(now, voters, self.liveness.median_round_trip_time(), is_suspended);
         list_voters(&members).into_iter().for_each(|voter| self.stream_times.record_probe(now, voter));

@@ -45,11 +45,10 @@ impl Freshness {
         self.get_wait_time(now) > RENEWAL_INTERVAL
     }
 
-    /// Returns the age of the proof, or zero while its renewal is on schedule: clients take zero for "up to date". A round
-    /// is due after one [`RENEWAL_INTERVAL`], and may take another.
+    /// Returns the age of the proof, or zero if it is valid and no round is overdue. Clients take zero for "up to date", and
+    /// a healthy node's proof is up to a [`RENEWAL_INTERVAL`] and a round old.
     pub fn get_lag(&self, now: Duration) -> Duration {
-        let is_on_schedule = self.has_proof && self.get_age(now) <= 2 * RENEWAL_INTERVAL && !self.is_behind(now);
-        if is_on_schedule { Duration::ZERO } else { self.get_age(now) }
+        if self.is_current(now) && !self.is_behind(now) { Duration::ZERO } else { self.get_age(now) }
     }
 }
 
@@ -131,7 +130,7 @@ mod tests {
         rounds.try_start_round(2 * SECOND, SECOND, Vec::new);
         rounds.finish_rounds(SYNCED, |_| true);
         let freshness = rounds.get_freshness();
-        assert_eq!([5, 6, 7].map(|time| freshness.get_lag(time * SECOND).as_secs()), [0, 5, 6]);
+        assert_eq!([5, 6, 7].map(|time| freshness.get_lag(time * SECOND).as_secs()), [0, 0, 6]);
         assert_eq!([6, 7].map(|time| freshness.is_current(time * SECOND)), [true, false]);
     }
 

@@ -147,13 +147,14 @@ impl StreamTimes {
     }
 
     /// Lists the `voters` to probe now: once per [`RENEWAL_INTERVAL`], those whose frames do not keep their time recent.
+    /// Each comes with whether it is responsive.
     ///
     /// While the quorum's time is overdue, silent voters are retried, for [`LAG_TIMEOUT`] after that time or after the last
     /// call with `is_suspended`. Voters whose frames arrive late are not, so an overload causes no more probes than an idle network.
     pub fn list_due_probes(
         &mut self,
         now: Duration,
-        voters: impl Iterator<Item = Voter>,
+        voters: impl Iterator<Item = (Voter, bool)>,
         round_trip_time: Duration,
         is_suspended: bool,
     ) -> Vec<MemberId> {
@@ -168,8 +169,8 @@ impl StreamTimes {
         let may_retry = is_older(self.quorum_time, RENEWAL_INTERVAL)
             && !is_older(self.quorum_time.max(Some(self.suspended_at)), LAG_TIMEOUT);
         let needs_all_voters = is_older(self.quorum_time, RENEWAL_INTERVAL * 3 / 2);
-        let is_due = |voter: &Voter| {
-            let StreamTime { complete_as_of, last_frame, is_counted, probed_at, .. } = *self.get_stream(*voter);
+        let is_due = |&(voter, is_responsive): &(Voter, bool)| {
+            let StreamTime { complete_as_of, last_frame, is_counted, probed_at, .. } = *self.get_stream(voter);
             let is_outdated = is_older(complete_as_of[0].max(complete_as_of[1]), interval);
             match last_frame.filter(|frame| now < frame.applied_at + RENEWAL_INTERVAL) {
                 // The first frame after a silence is dated by the earlier probe, and so are its successors until the next.
@@ -177,12 +178,12 @@ impl StreamTimes {
                     let is_imprecise = frame.applied_at > frame.min_send_time + 2 * retry_delay;
                     (is_outdated || is_imprecise) && is_older(probed_at, RENEWAL_INTERVAL)
                 }
-                // A member that follows or recovers has no capacity to spare.
-                None if is_counted == Some(false) && !needs_all_voters => false,
+                // A member that follows, recovers or is about to return has no capacity to spare.
+                None if (is_counted == Some(false) || !is_responsive) && !needs_all_voters => false,
                 None => is_outdated && is_older(probed_at, if may_retry { retry_delay } else { interval }),
             }
         };
-        voters.filter(is_due).map(|voter| voter.member).collect()
+        voters.filter(is_due).map(|(voter, _)| voter.member).collect()
     }
 }
 
@@ -235,7 +236,8 @@ mod tests {
         fn send_probes(&mut self, now_ms: u64) -> usize {
             let (now, voters) = (Duration::from_millis(now_ms), self.samples.voters().to_vec());
             self.get_quorum_time_ms();
-            let members = self.times.list_due_probes(now, voters.into_iter(), ROUND_TRIP_TIME, false);
+            let members =
+                self.times.list_due_probes(now, voters.into_iter().map(|voter| (voter, true)), ROUND_TRIP_TIME, false);
             members.iter().for_each(|&member| self.times.record_probe(now, self.samples.get_voter(member).unwrap()));
             members.len()
         }
