@@ -45,8 +45,15 @@ impl Engine {
             self.transit_delays.record_probe_reply(voter, probed_at);
             // A newer roster may revoke keys, and another branch is another network.
             let is_counted = reply.is_voting && !reply.is_cut_off && is_in_history(&self.rosters, reply.roster);
-            let applied = self.subscriptions.get_applied_position(voter);
-            self.stream_times.record_reply(voter, probed_at, reply.position.filter(|_| is_counted), applied);
+            self.stream_times.set_counted(voter, is_counted);
+            if let Some(position) = reply.position.filter(|_| is_counted) {
+                self.stream_times.record_reply(
+                    voter,
+                    probed_at,
+                    position,
+                    self.subscriptions.get_applied_position(voter),
+                );
+            }
         }
         // A member on another branch of the roster is not part of this node's network.
         if self.is_other_branch(reply.roster) {

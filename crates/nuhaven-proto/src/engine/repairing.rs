@@ -84,7 +84,12 @@ impl Engine {
         let cancellations = std::mem::take(&mut self.requester.cancellations);
         self.send_slots(cancellations, Packet::CancelPull);
         self.counters.frame_requests += frame_requests.len() as u64;
-        frame_requests.into_iter().for_each(|(peer, request)| self.send_packet(peer, &Packet::FrameRequest(request)));
+        for (peer, request) in frame_requests {
+            if let Some(voter) = self.broadcast.samples().get_voter(peer) {
+                self.stream_times.record_request(now, voter, request.since.kind);
+            }
+            self.send_packet(peer, &Packet::FrameRequest(request));
+        }
     }
 
     pub(super) fn request_holes(&mut self) {

@@ -109,7 +109,22 @@ impl Engine {
                 (VoterInput::Frame(_), None) => continue,
                 (VoterInput::Packet(received_at, packet), voter) => match (*packet, voter) {
                     (Packet::MergedFrame(merged), Some(voter)) => {
-                        self.subscriptions.handle_merged_frame(voter, &merged, &mut self.binder, &mut self.broadcast)
+                        let result = self.subscriptions.handle_merged_frame(
+                            voter,
+                            &merged,
+                            &mut self.binder,
+                            &mut self.broadcast,
+                        );
+                        if let (FrameResult::Applied | FrameResult::FirstMerged, Some(position)) =
+                            (result, Frame::peek_position(&merged.frame))
+                        {
+                            self.stream_times.record_merged_frame(
+                                voter,
+                                position,
+                                self.subscriptions.get_applied_position(voter),
+                            );
+                        }
+                        result
                     }
                     (Packet::Answers(answers), Some(voter)) => {
                         self.handle_answers(voter, &answers);

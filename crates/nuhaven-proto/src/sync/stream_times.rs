@@ -31,18 +31,21 @@ struct StreamTime {
     complete_as_of: [Option<Duration>; 2],
     /// A reply's position that is not applied yet, and the send time of its probe.
     awaited: Option<(StreamPosition, Duration)>,
+    /// By [`StreamKind`], the first request for a merged frame since the last one was applied.
+    requested_at: [Option<Duration>; 2],
     last_frame: Option<LastFrame>,
     /// Whether its last reply was counted. Reports come from members that follow or recover too.
     is_counted: Option<bool>,
     probed_at: Option<Duration>,
 }
 
+fn has_reached(position: StreamPosition, other: StreamPosition) -> bool {
+    (position.kind, position.stream) == (other.kind, other.stream) && position.number >= other.number
+}
+
 impl StreamTime {
     fn apply_position(&mut self, applied: StreamPosition) {
-        let is_applied = |(position, _): &mut (StreamPosition, Duration)| {
-            (position.kind, position.stream) == (applied.kind, applied.stream) && position.number <= applied.number
-        };
-        if let Some((position, probed_at)) = self.awaited.take_if(is_applied) {
+        if let Some((position, probed_at)) = self.awaited.take_if(|(position, _)| has_reached(applied, *position)) {
             let time = &mut self.complete_as_of[position.kind as usize];
             *time = Some(probed_at).max(*time);
         }
@@ -73,26 +76,40 @@ impl StreamTimes {
         self.get_stream(voter).probed_at = Some(now);
     }
 
-    /// `position` is `None` if the reply must not be counted. `applied` is the voter's last applied frame.
+    /// Records whether the last reply shows a member that counts toward the quorum.
+    pub fn set_counted(&mut self, voter: Voter, is_counted: bool) {
+        self.get_stream(voter).is_counted = Some(is_counted);
+    }
+
+    /// Records the `position` in a counted reply. `applied` is the voter's last applied frame.
     pub fn record_reply(
         &mut self,
         voter: Voter,
         probed_at: Duration,
-        position: Option<StreamPosition>,
+        position: StreamPosition,
         applied: StreamPosition,
     ) {
         let stream = self.get_stream(voter);
-        stream.is_counted = Some(position.is_some());
-        // The nonce wraps after 71 minutes, for which a reply can wait in the socket of a paused process.
-        let Some((position, last_probed_at)) = position.zip(stream.probed_at) else { return };
         stream.apply_position(applied);
-        // Otherwise a node that is always a frame behind would never reach an awaited position.
-        let is_later = |(awaited, _): (StreamPosition, Duration)| {
-            (awaited.kind, awaited.stream) == (position.kind, position.stream) && awaited.number < position.number
-        };
-        if !stream.awaited.is_some_and(is_later) {
-            stream.awaited = Some((position, probed_at.min(last_probed_at)));
+        // A node that is always a frame behind would never reach a position that each reply replaces.
+        if stream.awaited.is_none_or(|(awaited, _)| awaited == position || !has_reached(position, awaited)) {
+            // The nonce wraps after 71 minutes, for which a reply can wait in the socket of a paused process.
+            stream.awaited = stream.probed_at.map(|last_probed_at| (position, probed_at.min(last_probed_at)));
             stream.apply_position(applied);
+        }
+    }
+
+    pub fn record_request(&mut self, now: Duration, voter: Voter, kind: StreamKind) {
+        self.get_stream(voter).requested_at[kind as usize].get_or_insert(now);
+    }
+
+    /// Records that a part of the merged frame at `position` is applied. Such a frame is complete as of its request, and a
+    /// node that alternates between voting and following may get no other.
+    pub fn record_merged_frame(&mut self, voter: Voter, position: StreamPosition, applied: StreamPosition) {
+        let (stream, kind) = (self.get_stream(voter), position.kind as usize);
+        if has_reached(applied, position) {
+            let requested_at = stream.requested_at[kind].take().filter(|_| stream.is_counted == Some(true));
+            stream.complete_as_of[kind] = stream.complete_as_of[kind].max(requested_at);
         }
     }
 
@@ -215,7 +232,8 @@ mod tests {
             let (probed_at, applied) = (Duration::from_millis(probed_at_ms), create_position(self.applied_number));
             for &voter in &self.samples.voters()[..voter_count] {
                 self.times.record_probe(probed_at, voter);
-                self.times.record_reply(voter, probed_at, Some(create_position(number)), applied);
+                self.times.set_counted(voter, true);
+                self.times.record_reply(voter, probed_at, create_position(number), applied);
             }
         }
 
@@ -257,6 +275,19 @@ mod tests {
     }
 
     #[test]
+    fn whole_merged_frame_is_as_recent_as_its_first_request() {
+        let mut streams = TestStreams::new();
+        streams.answer_probes(10, 0, 1);
+        for (requested_at_ms, applied_number, expected_ms) in [(1000, 1, 0), (2000, 5, 1000), (3000, 5, 3000)] {
+            for &voter in streams.samples.voters() {
+                streams.times.record_request(Duration::from_millis(requested_at_ms), voter, StreamKind::Votes);
+                streams.times.record_merged_frame(voter, create_position(5), create_position(applied_number));
+            }
+            assert_eq!(streams.get_quorum_time_ms(), Some(expected_ms));
+        }
+    }
+
+    #[test]
     fn frames_advance_the_time_by_the_clock_of_their_voter_however_late_they_arrive() {
         let mut streams = TestStreams::new();
         streams.answer_probes(10, 1000, 1);
@@ -287,7 +318,7 @@ mod tests {
     fn member_that_does_not_vote_is_probed_only_if_the_others_form_no_quorum() {
         let mut streams = TestStreams::new();
         streams.answer_probes(10, 0, 1);
-        streams.times.record_reply(streams.samples.voters()[9], Duration::ZERO, None, create_position(1));
+        streams.times.set_counted(streams.samples.voters()[9], false);
         assert_eq!([2000, 2500, 3000].map(|now_ms| streams.send_probes(now_ms)), [9, 9, 10]);
     }
 
