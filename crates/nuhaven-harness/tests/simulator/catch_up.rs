@@ -143,7 +143,11 @@ fn recovery_after_a_disk_loss_ends_only_when_saved_messages_are_readable() {
 
 /// Restarts node 0, which has missed `message_count` messages of 64 KiB, at 10 s.
 fn restart_behind_backlog(message_count: u64, downlink: u64) -> Simulation {
-    let mut script = Script::new().with_load(0..50 * message_count, 1..4);
+    restart_script_behind_backlog(Script::new(), message_count, downlink)
+}
+
+fn restart_script_behind_backlog(script: Script, message_count: u64, downlink: u64) -> Simulation {
+    let mut script = script.with_load(0..50 * message_count, 1..4);
     script.publications.iter_mut().for_each(|item| (item.at, item.size) = (item.at / 5, 65_536));
     let mut simulation = script.start();
     simulation.apply_operation_at(0, Kill, [0]);
@@ -170,13 +174,24 @@ fn backlog_arrives_near_the_speed_of_a_slow_link_and_oldest_first() {
     }
 }
 
-/// The node is configured for 200 Mbit/s, and its link carries 0.5.
+/// The node is configured for 200 Mbit/s, and its link carries 0.5. The catch-up takes 1.3 to 1.6 times the transfer time,
+/// depending on which packets are lost, so a single seed would pass or fail by chance.
 #[test]
 fn first_pulls_do_not_overload_a_link_far_below_its_configured_speed() {
-    // The last count is taken after 7.5 times the transfer time.
-    let counts: [u64; 10] = count_catch_up_deliveries(25, 62_500);
-    assert_eq!(counts[9], 25, "the catch-up has stalled: counts {counts:?}");
-    assert_eq!(counts[1], 25, "counts {counts:?}");
+    let (message_count, downlink) = (25, 62_500);
+    let step_time = Duration::from_millis(message_count * 65_536_000 / downlink) * 3 / 4;
+    let mut step_counts = Vec::from_iter((1..=15).map(|seed| {
+        let mut script = Script::new();
+        script.arguments.seed = seed;
+        let mut simulation = restart_script_behind_backlog(script, message_count, downlink);
+        let step_count = (1..=10).find(|_| {
+            simulation.run_for(step_time);
+            simulation.get_engine(0).get_counters().delivered_messages == message_count
+        });
+        step_count.unwrap_or_else(|| panic!("the catch-up of seed {seed} has stalled"))
+    }));
+    step_counts.sort_unstable();
+    assert!(step_counts[7] <= 2 && step_counts[14] <= 3, "step_counts {step_counts:?}");
 }
 
 /// The same maps alone arrive within 1.5 times their transfer time of 26 s.
