@@ -415,10 +415,16 @@ fn publish_around_a_restart(restart_ms: u64) -> [bool; 2] {
         run.apply_operations(&[Kill, Restart], &[1]);
         search.run_until(&mut run, start_ms + 4000 + 2 * TOTALITY_MS);
         assert!(!run.list_publications(RETURNING).contains(&first), "precondition: the search waits for the holder");
-        let is_delivered = run.list_publications(3) == Vec::from_iter(0..123);
+        // The client's retries during the restart can pass each other. The oracle checks the order of their acceptance.
+        let has_all_updates = |run: &Run, node| {
+            let mut publications = run.list_publications(node);
+            publications.sort_unstable();
+            publications.into_iter().eq(0..123)
+        };
+        let is_delivered = has_all_updates(&run, 3);
         run.pass_all_packets();
         run.run_for(TOTALITY_MS);
-        assert_eq!(run.list_publications(RETURNING), Vec::from_iter(0..123), "{leave:?}");
+        assert!(has_all_updates(&run, RETURNING), "{leave:?}");
         run.finish(&[]);
         is_delivered
     })

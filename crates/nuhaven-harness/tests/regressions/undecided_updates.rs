@@ -192,8 +192,9 @@ fn next_update_follows_an_undecided_one_after_a_key_rotation() {
 fn next_update_follows_committed_ones_after_a_disk_loss_between_their_carriers() {
     let mut script = Script::new(10);
     let expected @ [_, second, _] = [0, 1000, 15_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
-    script.arguments.seed = 3;
-    let mut runs = (1000..1700).step_by(5).filter_map(|partition_ms| {
+    let cases = (3..8).flat_map(|seed| (1000..1700).step_by(5).map(move |partition_ms| (seed, partition_ms)));
+    let mut runs = cases.filter_map(|(seed, partition_ms)| {
+        script.arguments.seed = seed;
         let mut run = script.start_run();
         run.run_until(1000);
         run.set_reachability(|_, receiver| !NON_VOTERS.contains(&receiver));
