@@ -2,7 +2,7 @@
 
 use super::{Engine, Freshness, NodeState};
 use crate::sample::Voter;
-use crate::sync::DeliveredCounts;
+use crate::sync::{DeliveredCounts, Renewal};
 use crate::types::MemberId;
 
 impl Engine {
@@ -40,16 +40,20 @@ impl Engine {
     /// Lists the voters whose probes renew the proof, apart from `probed_members`. Both are probed now.
     pub(super) fn poll_renewal_probes(&mut self, probed_members: &[MemberId]) -> Vec<MemberId> {
         let (now, samples) = (self.now.monotonic, self.broadcast.samples());
-        // A node that is known to be behind leaves its link to the backlog.
-        let is_suspended = self.state() != NodeState::Ready || self.get_freshness().is_behind(now);
+        let renewal = if self.state() != NodeState::Ready || self.get_freshness().is_behind(now) {
+            Renewal::Suspended
+        } else if self.following.is_overloaded(self.durability.get_sync_delay(now)) {
+            Renewal::Minimal
+        } else {
+            Renewal::Precise
+        };
         let list_voters = |members: &[MemberId]| Vec::from_iter(members.iter().filter_map(|&id| samples.get_voter(id)));
         list_voters(probed_members).into_iter().for_each(|voter| self.stream_times.record_probe(now, voter));
         let is_subscribed = |voter: &Voter| voter.is_in_committee || !self.following.is_following();
         let voters =
             samples.voters().iter().copied().filter(|voter| voter.member != self.member_id).filter(is_subscribed);
         let voters = voters.map(|voter| (voter, self.liveness.is_responsive(now, voter.member)));
-        let members =
-            self.stream_times.list_due_probes(now, voters, self.liveness.median_round_trip_time(), is_suspended);
+        let members = self.stream_times.list_due_probes(now, voters, self.liveness.median_round_trip_time(), renewal);
         list_voters(&members).into_iter().for_each(|voter| self.stream_times.record_probe(now, voter));
         members
     }

@@ -30,7 +30,7 @@ pub use key_acceptance::KeyAcceptance;
 pub use liveness::{Demand, Liveness};
 pub use recovery::{HintRound, Recovery};
 pub use revocations::Revocations;
-pub use stream_times::StreamTimes;
+pub use stream_times::{Renewal, StreamTimes};
 pub use transit::TransitDelays;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -16,6 +16,16 @@ const MIN_REMOTE_MILLISECOND: Duration = Duration::from_micros(999);
 /// Beyond the round trip, a probe may wait this long for a batch at either end.
 const REPLY_SLACK: Duration = Duration::from_millis(250);
 
+/// Which probes a node can use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Renewal {
+    /// None, because it is known to be behind, and leaves its link to the backlog.
+    Suspended,
+    /// Only those without which its proof would expire. Under overload, frames are late whatever probe dates them.
+    Minimal,
+    Precise,
+}
+
 #[derive(Clone, Copy)]
 struct LastFrame {
     stream: u32,
@@ -167,15 +177,15 @@ impl StreamTimes {
     /// Each comes with whether it is responsive.
     ///
     /// While the quorum's time is overdue, silent voters are retried, for [`LAG_TIMEOUT`] after that time or after the last
-    /// call with `is_suspended`. Voters whose frames arrive late are not, so an overload causes no more probes than an idle network.
+    /// call with [`Renewal::Suspended`]. Voters whose frames arrive late are not, so an overload causes no more probes than an idle network.
     pub fn list_due_probes(
         &mut self,
         now: Duration,
         voters: impl Iterator<Item = (Voter, bool)>,
         round_trip_time: Duration,
-        is_suspended: bool,
+        renewal: Renewal,
     ) -> Vec<MemberId> {
-        if is_suspended {
+        if renewal == Renewal::Suspended {
             self.suspended_at = now;
             return Vec::new();
         }
@@ -192,7 +202,8 @@ impl StreamTimes {
             match last_frame.filter(|frame| now < frame.applied_at + RENEWAL_INTERVAL) {
                 // The first frame after a silence is dated by the earlier probe, and so are its successors until the next.
                 Some(frame) => {
-                    let is_imprecise = frame.applied_at > frame.min_send_time + 2 * retry_delay;
+                    let is_imprecise =
+                        renewal == Renewal::Precise && frame.applied_at > frame.min_send_time + 2 * retry_delay;
                     (is_outdated || is_imprecise) && is_older(probed_at, RENEWAL_INTERVAL)
                 }
                 // A member that follows, recovers or is about to return has no capacity to spare.
@@ -254,8 +265,12 @@ mod tests {
         fn send_probes(&mut self, now_ms: u64) -> usize {
             let (now, voters) = (Duration::from_millis(now_ms), self.samples.voters().to_vec());
             self.get_quorum_time_ms();
-            let members =
-                self.times.list_due_probes(now, voters.into_iter().map(|voter| (voter, true)), ROUND_TRIP_TIME, false);
+            let members = self.times.list_due_probes(
+                now,
+                voters.into_iter().map(|voter| (voter, true)),
+                ROUND_TRIP_TIME,
+                Renewal::Precise,
+            );
             members.iter().for_each(|&member| self.times.record_probe(now, self.samples.get_voter(member).unwrap()));
             members.len()
         }
