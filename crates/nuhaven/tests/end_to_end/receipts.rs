@@ -14,10 +14,10 @@ fn receipts_name_a_killed_node() {
         receipts,
         json!({"delivered": ["node-0000", "node-0001", "node-0002"], "missing": [], "unreachable": []})
     );
+    testnet.spawn_client(0, &format!("receipts {}", "1".repeat(64))).expect_failure("is not delivered at this node");
     testnet.kill_node(1);
     assert_eq!(
         testnet.spawn_client(0, &format!("receipts {id}")).expect_success().read_stdout(),
         "delivered    node-0000\ndelivered    node-0002\nunreachable  node-0001\n\n2 delivered, 0 missing, 1 unreachable.\n"
     );
-    testnet.spawn_client(0, &format!("receipts {}", "1".repeat(64))).expect_failure("is not delivered at this node");
 }
