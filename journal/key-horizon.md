@@ -70,4 +70,4 @@ After the clock is set back, the readings before its last four steps also count,
 An older reading from before a step of over a day counts for every earlier attempt, until a day after the keys from before that step have expired. If it was far in the future, every retry with an unknown key gets `outcome_unknown` for that time.
 
 After a disk loss with a gap in the node's own history, the [key horizon](../docs/api.md#retries) of urgent updates is the time of that gap's discovery.
-That time also limits the horizon of other updates, unless the attempt is later than the node's clock, which is then behind. After any such gap, an attempt with an unknown key that is over 60 s ahead of that clock gets `outcome_unknown`. A retry can still be a second update once that clock has nearly reached the attempt, or is corrected.
+That time also limits the horizon of other updates, unless the attempt is later than the node's clock, which is then behind. After any such gap, an attempt with an unknown key that is over 60 s ahead of that clock gets `outcome_unknown`. Those times [move forward with the clock](bug-O3-retry-is-a-second-update.md). A retry can still be a second update once an uncorrected clock has nearly reached the attempt.

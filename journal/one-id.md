@@ -104,7 +104,7 @@ A link of the current version needs no query, because a quorum of that version w
 | A carrier is overdue, and its update has become stable in another slot | Fences, because members that have pruned the update do not echo the carrier |
 | It has a new key | Renumbers the carriers of all that its old key has signed |
 | No own update becomes stable for 60 s | Asks again what is stable, fences, and renumbers its carriers for the rest of the roster version |
-| An honest member then lacks what the first unstable update depends on, or has only another id there | Signs no further update. After 10 minutes, if one is unsaved, it fences from the last stable update and gives up all later signed ones |
+| An honest member then lacks what the first unstable update depends on, or has only another id there | Signs no further update. After 20 s, if one is unsaved, it fences from the last stable update and gives up all later signed ones. [O2](bug-O2-sender-is-blocked.md) has the exception for saved ones, and lists every wait |
 
 If every copy of a signed update is damaged, it fails with its signed successors, and a new fence restores those that peers hold. That needs the same key, so a carrier first waits up to 5 s for a member to serve the payload.
 
@@ -130,6 +130,6 @@ A voter serves an original from a carrier or a record too. It never discards the
 A sender cannot skip a signed update, so what a reply cites must be able to spread without its own sender. An update of the current roster version can: it had a quorum of
 commits in that version, so it has the ready votes of [bound 3 across rosters](../docs/bounds.md#bound-3-across-rosters). An older one may be stranded already, so the reply waits until it is *stable*: `C` members of the sample report it.
 The sender carries its own updates from the last stable one, so it depends on no old slot that may be stranded.
-Revocations and disk losses can still remove the holders of a stable update. The sender then carries from further back, and after 10 minutes fails the updates that depend on a message that an honest member reports to lack.
+Revocations and disk losses can still remove the holders of a stable update. The sender then carries from further back, and 20 s later fails the updates that depend on a message that an honest member reports to lack.
 A member that is recovering, following or cut off reports no lack. This step is the only one that assumes timing: a connected member that lacks a spreading message at that moment fails those updates too.
 A report names an index and no id. So it does not show that a stranded update is missing if its Byzantine sender has got another id recorded at that `origin_seq`; see [Known issues](../docs/known-issues.md).

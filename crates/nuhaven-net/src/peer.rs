@@ -7,6 +7,7 @@ use nuhaven_proto::keys::PublicKeys;
 use nuhaven_proto::prefetch::prefetch_value;
 use nuhaven_proto::roster::{Member, Quota};
 use nuhaven_proto::types::{Class, MemberId, REVOCATION_GRACE_PERIOD};
+use nuhaven_proto::wire::Packet;
 
 use crate::cipher::{CIPHER_OVERHEAD, Decrypted};
 use crate::connector::Connector;
@@ -15,6 +16,7 @@ use crate::handshake::PeerKey;
 use crate::introduction::{Introduction, is_roster_request, is_roster_response};
 use crate::liveness::PEER_TIMEOUT;
 use crate::queue::{Lane, LaneSet, PeerQueues};
+use crate::rate_limit::RateLimit;
 use crate::reassembly::Reassembly;
 use crate::scheduler::Turn;
 use crate::session::Session;
@@ -29,6 +31,10 @@ const UNKNOWN_SESSION_DEMAND: Duration = Duration::from_millis(250);
 const UNREACHABLE_DELAY: Duration = Duration::from_secs(2);
 /// It is no longer reported when this node has not tried to reach it for this long.
 const UNREACHABLE_DURATION: Duration = Duration::from_secs(30);
+/// The engine is told of a second session at most once in this interval.
+const SECOND_SESSION_INTERVAL: Duration = Duration::from_secs(1);
+/// The kind and the term of a [`Packet::PromisedTerm`].
+const MAX_PROMISED_TERM_SIZE: usize = 6;
 
 pub struct Peer {
     id: MemberId,
@@ -37,6 +43,7 @@ pub struct Peer {
     /// may send on the second, which must outlive the next rekeying. Each has its own route and liveness, since it
     /// may belong to another process with the member's key.
     sessions: [Option<Box<Session>>; 3],
+    second_session_limit: RateLimit,
     pub connector: Box<Connector>,
     /// The last address at which the peer answered a challenge.
     validated_address: Option<SocketAddr>,
@@ -75,6 +82,7 @@ impl Peer {
             id,
             member,
             sessions: [None, None, None],
+            second_session_limit: RateLimit::default(),
             connector: Box::default(),
             validated_address: None,
             unvalidated_since: None,
@@ -241,6 +249,14 @@ impl Peer {
             key.expiry = context.now + PEER_TIMEOUT;
         }
         self.extend_demand(context.now, PEER_TIMEOUT);
+        if class == Class::Control
+            && packet.len() <= MAX_PROMISED_TERM_SIZE
+            && matches!(Packet::decode(&packet), Some(Packet::PromisedTerm(_)))
+        {
+            for session in self.sessions[1..].iter_mut().flatten().filter(|session| session.is_validated()) {
+                session.send_unsequenced_packets(context, &[(class, &packet)]);
+            }
+        }
         let lane = Lane::from_packet(class, packet.len());
         self.queues.push_packet(context, lane, packet);
         // A returning peer pulls what it has missed, and queued copies would take its downlink.
@@ -445,7 +461,9 @@ impl Peer {
             return None;
         };
         let session = self.sessions[index].as_mut()?;
-        let handler = &mut |class, packet: Bytes| {
+        let mut has_packet = false;
+        let handle_packet = &mut |class, packet: Bytes| {
+            has_packet = true;
             if (self.close_time.is_none() || class == Class::Control)
                 && (self.introduced_key.is_none() || is_roster_response(class, &packet))
             {
@@ -453,7 +471,10 @@ impl Peer {
             }
         };
         let was_validated = session.is_validated();
-        let is_probe = session.handle_plaintext(context, &decrypted, plaintext, handler);
+        let is_probe = session.handle_plaintext(context, &decrypted, plaintext, handle_packet);
+        if has_packet {
+            session.last_packet_at = context.now;
+        }
         if !was_validated && session.is_validated() {
             self.validated_address = Some(session.channel.route.address);
         }
@@ -462,11 +483,31 @@ impl Peer {
         }
         self.failed_since = None;
         self.unvalidated_since = self.unvalidated_since.filter(|_| !self.is_validated());
+        if has_packet && self.get_expiry().is_none() {
+            self.check_second_process(context, index, handler);
+        }
         // A process that cannot decrypt the first session's datagrams probes the session that it has.
         if is_probe && index > 0 || self.is_unresponsive() {
             self.check_session(context);
         }
         Some(())
+    }
+
+    /// Handles a packet on the session at `index`. If that has another address than the first, two processes may have the
+    /// member's key. The engine then tells both which is the later one, and the earlier one stops sending.
+    fn check_second_process(&mut self, context: &mut Context, index: usize, handler: &mut impl FnMut(Class, Bytes)) {
+        let (Some(first), Some(other)) = (&self.sessions[0], &self.sessions[index]) else { return };
+        if other.channel.route.address == first.channel.route.address || !other.is_validated() {
+            return;
+        }
+        if context.now >= first.last_packet_at + UNREACHABLE_DELAY {
+            self.sessions.swap(0, index);
+            self.unvalidated_since = None;
+            self.update_alternative_routes(context);
+        }
+        if self.second_session_limit.try_take_token(context.now, SECOND_SESSION_INTERVAL, 1) {
+            handler(Class::Control, Packet::SecondSession.encode());
+        }
     }
 
     /// Returns the index of the session that authenticates `datagram`.

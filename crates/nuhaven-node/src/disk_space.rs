@@ -37,9 +37,7 @@ struct DiskSpace {
 
 impl SizeLimit {
     pub fn measure(config: &Config) -> Result<Self> {
-        let entries = fs::read_dir(&config.data_directory).into_iter().flatten().flatten();
-        let used_bytes = entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum();
-        let previous_mib = iter_markers(&config.data_directory).map(|(size_mib, _)| size_mib).max();
+        let (used_bytes, previous_mib) = measure_directory(&config.data_directory);
         Ok(Self::compute(
             config,
             used_bytes,
@@ -48,20 +46,13 @@ impl SizeLimit {
         ))
     }
 
-    fn compute(config: &Config, used_bytes: u64, disk: DiskSpace, previous_mib: Option<u64>) -> Self {
+    fn compute(config: &Config, used_bytes: u64, disk: DiskSpace, previous_mib: u64) -> Self {
         let (max_size_mib, space_mib) =
             (config.retention.get_max_bytes() >> 20, (used_bytes + disk.available_bytes) >> 20);
-        let (fitting_mib, used_mib) = (space_mib * 3 / 4, used_bytes.div_ceil(1 << 20));
-        // Releases up to 0.9.0 write no marker. A directory above the fitting size shows that their limit was higher.
-        let previous_mib = previous_mib.unwrap_or(if used_mib > fitting_mib { u64::MAX } else { 0 });
         let kept_mib = previous_mib.min((disk.capacity_bytes >> 20) * 3 / 4);
-        let min_default_mib = fitting_mib.max(kept_mib).clamp(1, max_size_mib);
+        let min_default_mib = (space_mib * 3 / 4).max(kept_mib).clamp(1, max_size_mib);
         if config.retention.max_size_mib == 0 {
-            return Self {
-                max_size_mib: used_mib.clamp(min_default_mib, max_size_mib),
-                warning: None,
-                min_default_mib,
-            };
+            return Self { max_size_mib: min_default_mib, warning: None, min_default_mib };
         }
         let warning = (max_size_mib > space_mib).then(|| {
             format!(
@@ -82,6 +73,25 @@ impl SizeLimit {
         let mut outdated = iter_markers(data_directory).filter(|(_, other)| *other != path);
         outdated.try_for_each(|(_, other)| fs::remove_file(&other).with_context(|| format!("cannot remove {other:?}")))
     }
+}
+
+/// Returns the bytes that the size limit covers, and the limit of the previous start in MiB.
+fn measure_directory(data_directory: &Path) -> (u64, u64) {
+    let (mut used_bytes, mut segment_bytes) = (0, 0);
+    for entry in fs::read_dir(data_directory).into_iter().flatten().flatten() {
+        let size = entry.metadata().map_or(0, |metadata| metadata.len());
+        match entry.path().extension().and_then(|extension| extension.to_str()) {
+            // The limit does not cover the current state.
+            Some("state") => continue,
+            Some("log") => segment_bytes = size.max(segment_bytes),
+            _ => {}
+        }
+        used_bytes += size;
+    }
+    // Releases up to 0.9.0 write no marker, but their files show how high their limit was at least.
+    let previous_mib = (iter_markers(data_directory).map(|(size_mib, _)| size_mib).max())
+        .unwrap_or(used_bytes.max(segment_bytes * nuhaven_store::MIN_SEGMENT_COUNT) >> 20);
+    (used_bytes, previous_mib)
 }
 
 /// Yields the size in MiB and the path of each marker. A crash can leave two.
@@ -143,7 +153,7 @@ mod tests {
 
     const CAPACITY_MIB: u64 = 100_000;
 
-    fn compute_limit(max_size_mib: u64, used_mib: u64, available_mib: u64, previous_mib: Option<u64>) -> SizeLimit {
+    fn compute_limit(max_size_mib: u64, used_mib: u64, available_mib: u64, previous_mib: u64) -> SizeLimit {
         let mut config = Config::default();
         config.retention.max_size_mib = max_size_mib;
         let disk = DiskSpace { available_bytes: available_mib << 20, capacity_bytes: CAPACITY_MIB << 20 };
@@ -152,9 +162,9 @@ mod tests {
 
     #[test]
     fn default_limit_fits_the_disk_and_does_not_change_as_the_log_grows() {
-        assert_eq!(compute_limit(0, 0, CAPACITY_MIB, None).max_size_mib, 20_480);
-        assert_eq!(compute_limit(0, 0, 0, None).max_size_mib, 1);
-        for (used_mib, previous_mib) in [(0, None), (3000, Some(6000)), (6000, Some(6000)), (6000, None)] {
+        assert_eq!(compute_limit(0, 0, CAPACITY_MIB, 0).max_size_mib, 20_480);
+        assert_eq!(compute_limit(0, 0, 0, 0).max_size_mib, 1);
+        for (used_mib, previous_mib) in [(0, 0), (3000, 6000), (6000, 6000), (6000, 0)] {
             let expected = SizeLimit { max_size_mib: 6000, warning: None, min_default_mib: 6000 };
             assert_eq!(compute_limit(0, used_mib, 8000 - used_mib, previous_mib), expected);
         }
@@ -163,22 +173,40 @@ mod tests {
     #[test]
     fn default_limit_does_not_fall_when_another_program_fills_the_disk() {
         for (used_mib, available_mib) in [(45, 0), (45, 16), (5000, 0), (5000, 2000)] {
-            assert_eq!(compute_limit(0, used_mib, available_mib, Some(6000)).max_size_mib, 6000);
+            assert_eq!(compute_limit(0, used_mib, available_mib, 6000).max_size_mib, 6000);
         }
-        assert_eq!(compute_limit(0, 45, 0, None).max_size_mib, 20_480);
+    }
+
+    #[test]
+    fn directory_without_a_marker_keeps_the_limit_that_its_segments_show() {
+        let directory = tempfile::tempdir().unwrap();
+        for (name, size_mib) in [("0.log", 45), ("1.log", 1), ("0.state", 1000)] {
+            fs::File::create(directory.path().join(name)).unwrap().set_len(size_mib << 20).unwrap();
+        }
+        assert_eq!(measure_directory(directory.path()), (46 << 20, 720));
+    }
+
+    #[test]
+    fn default_limit_does_not_rise_on_a_full_disk() {
+        assert_eq!(compute_limit(0, 5000, 0, 5000).max_size_mib, 5000);
+    }
+
+    #[test]
+    fn default_limit_does_not_rise_with_files_that_it_does_not_cover() {
+        assert_eq!(compute_limit(0, 7000, 1000, 6000).max_size_mib, 6000);
     }
 
     #[test]
     fn default_limit_falls_on_a_smaller_disk() {
         let disk = DiskSpace { available_bytes: 7000 << 20, capacity_bytes: 8000 << 20 };
-        assert_eq!(SizeLimit::compute(&Config::default(), 1000 << 20, disk, Some(20_480)).max_size_mib, 6000);
+        assert_eq!(SizeLimit::compute(&Config::default(), 1000 << 20, disk, 20_480).max_size_mib, 6000);
     }
 
     #[test]
     fn stated_limit_applies_and_gets_a_warning_if_it_exceeds_the_disk() {
         let expected = SizeLimit { max_size_mib: 7500, warning: None, min_default_mib: 6000 };
-        assert_eq!(compute_limit(7500, 5000, 3000, None), expected);
-        let limit = compute_limit(20_480, 5000, 3000, Some(6000));
+        assert_eq!(compute_limit(7500, 7000, 1000, 0), expected);
+        let limit = compute_limit(20_480, 7000, 1000, 6000);
         assert_eq!((limit.max_size_mib, limit.warning.is_some(), limit.min_default_mib), (20_480, true, 6000));
     }
 
@@ -186,7 +214,7 @@ mod tests {
     fn marker_replaces_the_previous_one() {
         let directory = tempfile::tempdir().unwrap();
         for max_size_mib in [500, 100, 100] {
-            compute_limit(max_size_mib, 0, 8000, None).write_marker(directory.path()).unwrap();
+            compute_limit(max_size_mib, 0, 8000, 0).write_marker(directory.path()).unwrap();
             assert_eq!(Vec::from_iter(iter_markers(directory.path()).map(|(size_mib, _)| size_mib)), [max_size_mib]);
         }
     }

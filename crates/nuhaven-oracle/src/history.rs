@@ -141,6 +141,10 @@ pub enum Failure {
     UnknownLink,
     /// The node may no longer publish with its key.
     Retired,
+    /// A client has deleted it, and the node has confirmed that it is never sent.
+    Deleted,
+    /// A client has deleted it, and the node could not rule out that it has been sent.
+    DeletedMaybeSent,
     Other,
 }
 

@@ -7,8 +7,10 @@ use std::time::Duration;
 use crate::reachability::State;
 use crate::{Event, GAP_DEADLINE, Message, NEVER, Reachability, Roster, Schedule, Seq, TOTALITY_LIMIT};
 
-/// A sender whose updates no quorum reports abandons them after this time.
-const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
+/// A sender whose updates no quorum reports abandons them no earlier than this.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(80);
+/// An accepted update is delivered or fails within this time, even if it depends on a message that cannot spread.
+pub(crate) const SENDER_TIMEOUT: Duration = Duration::from_secs(90);
 /// It fences again, carries what was stable, and renumbers its carriers, after this time.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -63,6 +63,8 @@ pub enum EntryKind {
     Carrier = 3,
     /// The updates below the gaps of one chain that had a record.
     DeliveredRanges = 4,
+    /// The wall clock less the log's clock, at the last gap in this member's own history.
+    GapClock = 5,
 }
 
 impl EntryKind {

@@ -95,6 +95,17 @@ impl Stability {
         false
     }
 
+    /// Like [`Self::request`] for [`Subject::Update`], but without the result of an inquiry that has expired. Members may
+    /// have lost their disks since.
+    pub fn request_recent_update(&mut self, now: Duration, slot: Slot) -> bool {
+        let key = Subject::Update.to_key(slot);
+        if self.inquiries.get(&key).is_none_or(|inquiry| now >= inquiry.requested_at + REQUEST_LIFETIME) {
+            self.inquiries.remove(&key);
+            self.stable_ends.entry(key).and_modify(|ends| ends[Subject::Update.get_end_index()] = 0);
+        }
+        self.request(now, Subject::Update, slot)
+    }
+
     /// Returns whether the members that have reported to lack `slot` include an honest one.
     pub fn is_refuted(&self, samples: &Samples, subject: Subject, slot: Slot) -> bool {
         self.inquiries.get(&subject.to_key(slot)).is_some_and(|inquiry| {

@@ -50,6 +50,9 @@ pub trait Storage: Send {
     /// Returns the age limit, after which a [`Record::SavedKey`] expires.
     fn get_max_age_micros(&mut self) -> u64;
 
+    /// Returns the log's clock: the running time of all processes with this log. It can be a second old.
+    fn get_clock_micros(&mut self) -> u64;
+
     /// Answers `lookup` without reading a file. The methods above may read one, and wait while it is unreadable.
     fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory>;
 

@@ -177,6 +177,9 @@ impl Storage for NullStorage {
     fn find_saved_key(&mut self, _: KeyHash) -> Option<crate::storage::SavedKey> {
         None
     }
+    fn get_clock_micros(&mut self) -> u64 {
+        0
+    }
     fn get_max_age_micros(&mut self) -> u64 {
         u64::MAX
     }

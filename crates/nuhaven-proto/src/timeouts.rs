@@ -47,7 +47,10 @@ pub const OVERDUE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a voting quorum has not made stable for this long is taken to have too few holders.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// A sender gives up its updates after this much voting time in which they depend on a message that cannot spread.
+/// How long a dependency may stay missing after a stall, before the unsaved updates fail: one [`VOTE_TIMEOUT`] for its own
+/// sender to notice the same stall, and one for that sender's carriers.
+pub const LOSS_TIMEOUT: Duration = VOTE_TIMEOUT.saturating_mul(2);
+/// A sender gives up an update that is or may be saved only after this much voting time in which it cannot spread.
 pub const ABANDON_TIMEOUT: Duration = Duration::from_mins(10);
 
 // Repair

@@ -75,8 +75,12 @@ pub enum StoreError {
     )]
     Version { file: String, actual: u32, supported: u32 },
     #[error(
-        "{file} is missing or has unrecoverable damage at offset {offset}; restore a backup or empty the data \
-         directory, and the node will catch up from its peers"
+        "{file} is missing or has unrecoverable damage at offset {offset}; {}",
+        if file.ends_with(".keys") {
+            "delete that file, which advances the key horizon"
+        } else {
+            "restore a backup or empty the data directory, and the node will catch up from its peers"
+        }
     )]
     Corrupt { file: String, offset: u64 },
     #[error("cannot read {file} at offset {offset} ({cause}); its data may be intact, so check the disk and retry")]

@@ -378,6 +378,10 @@ impl Storage for Writer {
         self.run_read(|shared| shared.find_format_version(Key::Slot(slot))).is_some_and(|version| version < 3)
     }
 
+    fn get_clock_micros(&mut self) -> u64 {
+        self.shared.state.read().log.clock_micros
+    }
+
     fn get_max_age_micros(&mut self) -> u64 {
         self.shared.state.read().max_age_micros
     }

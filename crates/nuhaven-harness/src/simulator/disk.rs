@@ -232,6 +232,10 @@ impl Storage for ObservedStorage {
         self.writer.find_saved_key(key_hash)
     }
 
+    fn get_clock_micros(&mut self) -> u64 {
+        self.writer.get_clock_micros()
+    }
+
     fn get_max_age_micros(&mut self) -> u64 {
         self.writer.get_max_age_micros()
     }

@@ -78,6 +78,9 @@ pub struct Options {
     /// Replaces the working space of every node, so that a short backlog fills it.
     #[arg(skip)]
     pub working_space_bytes: Option<u64>,
+    /// Makes the clients delete queued updates, reorder their retries, and cite their own old and unsaved updates.
+    #[arg(skip)]
+    pub has_irregular_clients: bool,
 }
 
 impl Options {

@@ -7,7 +7,7 @@ use nuhaven_proto::types::{Class, MemberId, Seq, Slot};
 use nuhaven_proto::wire;
 use nuhaven_store::{EntryBody, ReadOptions};
 
-use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
+use crate::script::{Run, Script, TOTALITY_MS, check_cases, contains_bytes, create_content};
 
 pub const GAP_TIMEOUT_MS: u64 = nuhaven_proto::timeouts::GAP_DEADLINE.as_millis() as u64;
 const RESTART_MS: u64 = 250_000;
@@ -413,10 +413,9 @@ fn successor_of_a_delivered_and_pruned_message_waits_for_no_other_chain() {
 }
 
 /// Two returning nodes get floors without an id, as they do if too few honest members have delivered the pruned tip.
-/// An original decides its `prev`, so they cannot echo it. Only the carrier after the stall needs no id.
+/// An original decides its `prev`, so they cannot echo it. A carrier needs no id.
 #[test]
-#[should_panic(expected = "known issue M79")]
-fn known_issue_m79_restarted_sender_stalls_if_voters_have_a_gap_without_an_id_over_its_last_update() {
+fn restarted_sender_publishes_although_voters_have_a_gap_without_an_id_over_its_last_update() {
     let (sender, returning_nodes) = (0, [5, 6]);
     let mut run = Script::new(7).with_retention(1000, &[]).start_run();
     run.apply_operations(&[Kill], &returning_nodes);
@@ -444,8 +443,5 @@ fn known_issue_m79_restarted_sender_stalls_if_voters_have_a_gap_without_an_id_ov
     run.apply_operations(&[Kill, Restart], &[sender]);
     let next = run.publish_update(sender);
     run.run_for(TOTALITY_MS);
-    let is_in_time = run.list_publications(sender).contains(&next);
-    run.run_for(STALL_TIMEOUT_MS + TOTALITY_MS);
     run.assert_saved(sender, &[next]);
-    assert!(is_in_time, "known issue M79");
 }

@@ -336,3 +336,34 @@ fn retry_from_over_a_minute_ahead_of_the_clock_is_refused_after_a_gap() {
     let result = run.publish_request(SENDER, create_retry());
     assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
 }
+
+#[test]
+fn retry_is_no_second_update_after_a_slow_clock_has_dated_the_gap_and_is_corrected() {
+    let cases =
+        [false, true].into_iter().flat_map(|has_later_update| [false, true].map(|is_down| (has_later_update, is_down)));
+    check_cases(cases, |(has_later_update, is_down)| {
+        let mut run = Script::new(5).with_retention(20_000, &[]).start_run();
+        let first = run.publish_update(SENDER);
+        run.run_for(1000);
+        // After the disk loss, the client repeats the last saved request by itself.
+        let last = run.publish_update(SENDER);
+        run.run_for(30_000);
+        run.simulation.cancel_publication(last);
+        run.apply_operations(&[Wipe], &[SENDER]);
+        run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: -HOUR_MICROS });
+        run.apply_operations(&[Restart], &[SENDER]);
+        run.wait_until(2 * GAP_TIMEOUT_MS, 100, |run| !run.list_gaps(SENDER).is_empty());
+        run.run_for(1000);
+        let later = has_later_update.then(|| run.publish_update(SENDER));
+        run.run_for(1000);
+        run.apply_operations(if is_down { &[Kill] } else { &[] }, &[SENDER]);
+        run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: 0 });
+        run.apply_operations(&[Restart], &[SENDER]);
+        run.run_for(2000);
+        run.simulation.repeat_publication(first);
+        run.run_for(1000);
+        assert_eq!(run.get_response(first), OUTCOME_UNKNOWN);
+        run.assert_publications([1], &Vec::from_iter([first, last].into_iter().chain(later)));
+        run.finish(&[]);
+    });
+}

@@ -28,6 +28,7 @@ mod roster_forks;
 mod script;
 mod searches;
 mod sender_order;
+mod sender_waits;
 mod stolen_keys;
 mod stranded_replies;
 mod stranded_updates;

@@ -27,7 +27,9 @@ use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 pub const TOTALITY_MS: u64 = 5000;
 /// After this voting time without a stable update, a sender fences again and carries from further back.
 pub const STALL_TIMEOUT_MS: u64 = 60_000;
-/// After this voting time, a sender fails the updates that depend on a message with too few holders.
+/// Within this voting time, an accepted update is saved or fails.
+pub const SENDER_TIMEOUT_MS: u64 = 90_000;
+/// After this voting time, a sender gives up the saved updates that depend on a message with too few holders.
 pub const ABANDON_TIMEOUT_MS: u64 = 600_000;
 /// An incarnation of originals above every term that an honest node chooses.
 pub const HIGH_INCARNATION: u32 = u32::MAX - 32_768;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_oracle::{Failure, Response};
 
-use crate::script::{ABANDON_TIMEOUT_MS, Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases};
+use crate::script::{ABANDON_TIMEOUT_MS, Run, SENDER_TIMEOUT_MS, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases};
 
 const REPLYING: usize = 0;
 const CITED: usize = 1;
@@ -37,11 +37,27 @@ fn restart_cited_sender(run: &mut Run) {
 
 #[test]
 fn reply_precedes_a_later_update_if_the_cited_sender_returns_within_the_timeout() {
-    let mut run = strand_reply(Some(30_000));
+    let mut run = strand_reply(Some(ABANDON_TIMEOUT_MS / 2 - 11_000));
     run.run_until(ABANDON_TIMEOUT_MS / 2);
     assert_eq!(run.list_problem_kinds(REPLYING), ["outbox_stalled"]);
     restart_cited_sender(&mut run);
     run.assert_publications(0..10, &[0, 1, 2]);
+    run.finish(&[2]);
+}
+
+/// Publication 2 is signed before the sender notices its stall, and the other one is queued.
+#[test]
+fn updates_behind_a_saved_reply_fail_in_time_and_that_reply_spreads_when_the_cited_sender_returns() {
+    let mut run = strand_reply(Some(30_000));
+    run.run_until(30_000 + SENDER_TIMEOUT_MS);
+    let queued = run.publish_update(REPLYING);
+    assert_eq!(run.get_response(2), Some(Response::Failed(Failure::UnknownLink)));
+    run.run_for(SENDER_TIMEOUT_MS);
+    assert_eq!(run.get_response(queued), Some(Response::Failed(Failure::UnknownLink)));
+    restart_cited_sender(&mut run);
+    let later = run.publish_update(REPLYING);
+    run.run_for(TOTALITY_MS);
+    run.assert_publications(0..10, &[0, 1, later]);
     run.finish(&[2]);
 }
 

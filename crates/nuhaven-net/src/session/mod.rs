@@ -49,6 +49,8 @@ pub struct Session {
     timing_response_limit: RateLimit,
     /// The time of the last authenticated datagram.
     pub last_received: Duration,
+    /// The time of the handshake or of the last packet. A process whose engine sends nothing still acknowledges datagrams.
+    pub last_packet_at: Duration,
     pub peer_version: Version,
 }
 
@@ -72,6 +74,7 @@ impl Session {
             next_unsequenced_id: 0,
             timing_response_limit: RateLimit::default(),
             last_received: context.now,
+            last_packet_at: context.now,
             peer_version,
         })
     }

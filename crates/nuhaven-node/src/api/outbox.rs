@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use nuhaven_client::types::{MessageState, Outbox, OutboxEntry, Problem, Receipt, Scope};
 use nuhaven_client::{convert_timestamp, get_content_type};
-use nuhaven_proto::engine::{self, Deletion, PublishError, UpdateState, UpdateStatus};
+use nuhaven_proto::engine::{self, Deletion, Engine, PublishError, UpdateState, UpdateStatus};
 use nuhaven_proto::message::{Header, OutboxId};
 
 use super::lookup::{Found, create_pruned_error, find_message, wait_for_fence};
@@ -18,13 +18,18 @@ use crate::stream::encode::get_member_name;
 /// List this node's pending, queued and failed updates
 #[utoipa::path(get, path = "/v1/outbox",
     params(("limit" = Option<u64>, Query, description = "List only this many of the oldest updates")),
-    responses((status = 200, body = Outbox, description = "The updates in the order in which they are sent")),
+    responses(
+        (status = 200, body = Outbox, description = "The updates in the order in which they are sent"),
+        (status = 503, description = "Storage has failed during a change of the outbox"),
+    ),
 )]
 pub async fn list_outbox(State(api): State<Arc<Api>>, mut query: Query) -> ApiResult<Json<Outbox>> {
     let limit = query.take_one("limit")?.unwrap_or(usize::MAX);
     query.reject_unknown()?;
     wait_for_fence(&api).await?;
-    let mut entries = api.handle.call(|event_loop| event_loop.engine().list_outbox()).await?;
+    let list_entries = |engine: &mut Engine| (engine.list_outbox(), engine.get_outbox_change_batch());
+    let (mut entries, change_batch) = api.handle.call(move |event_loop| list_entries(event_loop.engine())).await?;
+    wait_until_durable(&api.handle, change_batch).await?;
     let last_batch = entries.iter().map(|entry| entry.status.batch).max().unwrap_or(0);
     if wait_until_durable(&api.handle, last_batch).await.is_err() {
         let durable_batch = api.handle.call(|event_loop| event_loop.engine().durable_batch()).await?;

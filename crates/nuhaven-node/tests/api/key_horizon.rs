@@ -54,6 +54,23 @@ fn hub_publishes_beyond_the_key_share_without_a_refusal() {
 }
 
 #[test]
+#[should_panic(expected = "known issue O3")]
+fn known_issue_o3_updates_without_a_key_displace_the_keys_of_others() {
+    let network = Network::start(2, |node| {
+        node.config.retention.max_size_mib = 1;
+        node.quota.messages_per_second = 10_000;
+    });
+    let node = &network.nodes[0];
+    let first = publish_text(node, "closed");
+    for _ in 0..UPDATE_COUNT / 500 {
+        let response =
+            node.post("/v1/batches?timeout_ms=50000").body("{\"payload\": \"\"}\n".repeat(500)).expect_status(200);
+        assert_eq!(response.text().unwrap().lines().count(), 500);
+    }
+    assert_eq!(publish_text(node, "closed").id, first.id, "known issue O3");
+}
+
+#[test]
 fn first_attempt_that_never_arrived_is_published_by_its_retry() {
     let network = Network::start(2, |_| {});
     let node = &network.nodes[0];

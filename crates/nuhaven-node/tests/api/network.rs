@@ -133,6 +133,21 @@ impl Node {
         self.get("/v1/status").expect_json::<Status>(200).storage.error.is_some()
     }
 
+    /// Returns a stopped node with this one's key, an empty disk and other ports.
+    pub fn create_second_host(&self) -> Self {
+        let (mut config, listener) = (self.config.clone(), TcpListener::bind("127.0.0.1:0").unwrap());
+        config.data_directory.set_extension("second");
+        config.api.listen = listener.local_addr().unwrap();
+        Self {
+            config,
+            file_system: MemoryFileSystem::default(),
+            client: self.client.clone(),
+            socket: UdpSocket::bind("127.0.0.1:0").unwrap(),
+            listener,
+            running: None,
+        }
+    }
+
     /// Stops the node, and returns the new peer address that it has from its next start.
     pub fn change_address(&mut self) -> String {
         self.stop();

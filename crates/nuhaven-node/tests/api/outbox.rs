@@ -168,6 +168,16 @@ fn retry_of_a_deleted_update_is_refused_also_after_a_restart() {
 }
 
 #[test]
+fn deletion_on_a_full_disk_has_an_unknown_outcome_and_the_list_does_not_omit_its_update() {
+    let network = start_recovering_node();
+    let node = &network.nodes[0];
+    let id = queue_update(node, "closed");
+    node.file_system.set_capacity(Some(0));
+    create_delete_request(node, &id).expect_problem(500, "outcome_unknown");
+    node.get("/v1/outbox").expect_problem(503, "storage_failed");
+}
+
+#[test]
 fn pending_update_is_listed_read_and_cited() {
     let mut network = Network::start(2, |_| {});
     network.nodes[1].stop();
@@ -227,6 +237,28 @@ fn updates_of_a_revoked_member_are_failed() {
     let states: Vec<_> =
         list_receipts(node).into_iter().map(|receipt| (receipt.state, receipt.error.unwrap().code)).collect();
     assert_eq!(states, vec![(MessageState::Failed, "revoked".to_owned()); 2]);
+}
+
+#[test]
+fn earlier_of_two_hosts_with_one_key_is_fenced_and_does_not_displace_the_later_one() {
+    let mut network = Network::start(5, |_| {});
+    publish_text(&network.nodes[0], "first host");
+    let mut second = network.nodes[0].create_second_host();
+    second.start();
+    wait_until("the problem `fenced`", || {
+        let Status { problems, .. } = network.nodes[0].get("/v1/status").expect_json(200);
+        problems.iter().any(|problem| problem.kind == "fenced")
+    });
+    create_request(&network.nodes[0], "refused", "").expect_problem(403, "fenced");
+    second.wait_for_status("/readyz", 200);
+    publish_text(&second, "second host");
+    for peer in &mut network.nodes[1..] {
+        peer.stop();
+        peer.start();
+        peer.wait_for_status("/readyz", 200);
+    }
+    network.nodes[1].wait_for_delivery(&publish_text(&second, "after the restarts").id);
+    assert_eq!(read_texts(&network.nodes[1]), ["first host", "second host", "after the restarts"]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use super::{Context, Verdict};
+use crate::limits::SENDER_TIMEOUT;
 use crate::{Event, Exchange, Failure, Id, Message, NEVER, NodeHistory, Promise, Response, TOTALITY_LIMIT, Violations};
 
 /// A time, and the index of an exchange, which orders the requests that a simulated client makes at one time.
@@ -19,7 +20,8 @@ struct RequestChecker<'a> {
     violations: &'a mut Violations,
 }
 
-/// `is_blocked` tells that the node's updates depend on a message outside limit 2 that has not spread.
+/// `is_blocked` tells that the node's updates depend on a message outside limit 2 that has not spread. They then have
+/// [`SENDER_TIMEOUT`] to fail.
 pub(super) fn check_requests(context: &Context, node: &NodeHistory, is_blocked: bool, verdict: &mut Verdict) {
     let is_data_loss = |event: &Event| matches!(event, Event::LoseDisk(id) | Event::DamageDisk(id) if *id == node.node);
     let data_losses = context.schedule.events.iter().filter(|(_, event)| is_data_loss(event)).map(|(at, _)| *at);
@@ -35,10 +37,15 @@ pub(super) fn check_requests(context: &Context, node: &NodeHistory, is_blocked: 
     for (index, exchange) in node.exchanges.iter().enumerate() {
         exchanges_by_update.entry(exchange.update).or_default().push((index, exchange));
     }
+    let last_event_at = context.schedule.events.last().map_or(Duration::ZERO, |(at, _)| *at);
+    let is_due = |exchange: &&Exchange| {
+        !is_blocked || exchange.end.max(last_event_at).saturating_add(SENDER_TIMEOUT) < context.history.end
+    };
     for (&update, exchanges) in &exchanges_by_update {
         checker.check_responses(update, exchanges);
+        checker.check_deletion(update, exchanges);
         if context.update_messages[update as usize].is_empty() {
-            match checker.find_obligation(exchanges).filter(|_| !is_blocked) {
+            match checker.find_obligation(exchanges).filter(is_due) {
                 Some(Exchange { end, response, .. }) => {
                     let text = format_args!(
                         "update {update} of node {} was {response:?} at {end:.3?}, and is never delivered",
@@ -84,7 +91,11 @@ impl RequestChecker<'_> {
             let conflict = match *response {
                 Response::Pending(_) if remembered_save.is_some() => remembered_save,
                 // A key that has expired gives `outcome_unknown`, which a recovering node defers by queuing the update.
-                Response::Queued(_) | Response::Failed(Failure::OutcomeUnknown) if context.schedule.is_pruning => None,
+                Response::Queued(_) | Response::Failed(Failure::OutcomeUnknown | Failure::DeletedMaybeSent)
+                    if context.schedule.is_pruning =>
+                {
+                    None
+                }
                 Response::Queued(_) | Response::Failed(_) => remembered_save,
                 Response::Pending(id) | Response::Saved(id) => {
                     // Another data directory may hold another pending message for the update, but must never save it.
@@ -115,6 +126,19 @@ impl RequestChecker<'_> {
         }
     }
 
+    /// Only a lost or restored disk sends an update that was deleted as never sent.
+    fn check_deletion(&mut self, update: u32, exchanges: &[(usize, &Exchange)]) {
+        let deletion = exchanges.iter().find(|(_, exchange)| exchange.response == Response::Failed(Failure::Deleted));
+        if let Some((_, Exchange { end, .. })) = deletion
+            && !self.context.update_messages[update as usize].is_empty()
+            && !self.has_lost_data(exchanges[0].1.start, NEVER)
+        {
+            let text =
+                format_args!("node {} deleted update {update} at {end:.3?}, and it is delivered", self.node.node);
+            self.violations.add(Promise::Authenticity, text);
+        }
+    }
+
     fn may_fail(&self, failure: Failure, at: Duration, exchanges: &[(usize, &Exchange)]) -> bool {
         let (context, limits) = (self.context, self.context.get_sender_limits(self.node.node));
         let has_links = exchanges.iter().any(|(_, exchange)| exchange.links.iter().flatten().next().is_some());
@@ -125,6 +149,7 @@ impl RequestChecker<'_> {
                 context.schedule.is_pruning && exchanges[0].1.response != Response::Failed(failure)
             }
             Failure::UnknownLink => context.schedule.is_pruning && has_links,
+            Failure::Deleted | Failure::DeletedMaybeSent => true,
             Failure::Retired => limits.loses_key,
             Failure::Other => false,
         };

@@ -103,6 +103,20 @@ impl Engine {
         }
     }
 
+    /// Two processes may be running with the key of `peer`, and only one of them gets this node's other packets.
+    pub(super) fn send_promised_term(&mut self, peer: MemberId) {
+        if let Some(member) = self.rosters.current().roster().get_active(peer) {
+            let packet = Packet::PromisedTerm(self.broadcast.get_promise(peer, member.keys.signing));
+            if self.try_charge(peer, Allowances::LOOKUP_COST) {
+                self.send_packet(peer, &packet);
+            }
+        }
+    }
+
+    pub(super) fn handle_promised_term(&mut self, peer: MemberId, term: u32) {
+        self.publisher.handle_promised_term(self.broadcast.samples(), peer, term);
+    }
+
     /// Checks a signature at the expense of `peer`.
     fn try_verify(&mut self, peer: MemberId, verify: impl FnOnce() -> bool) -> bool {
         let is_charged = peer == self.member_id || self.try_charge(peer, Allowances::SIGNATURE_COST);
@@ -198,6 +212,7 @@ impl Engine {
         if !count.missing.is_empty() {
             self.pull_missing(count.missing.iter().map(|(&missing, members)| (missing, &members[..])));
         }
+        self.proposer.renew_replies(self.now.monotonic, &count.unresolved_members);
         let has_stragglers =
             self.proposer.iter_unanswered().any(|member| self.liveness.has_answered(self.now.monotonic, member));
         if self.has_own_deliveries()
@@ -205,7 +220,9 @@ impl Engine {
         {
             let tip = self.run_publisher(|publisher, context| publisher.choose_tip(context, count.highest));
             if let Some(fetched) = self.read_fetched_originals(tip) {
-                self.run_publisher(|publisher, context| publisher.finish_prepare(context, tip, fetched));
+                self.run_publisher(|publisher, context| {
+                    publisher.finish_prepare(context, tip, fetched, &count.common_slots)
+                });
             }
         }
     }

@@ -417,6 +417,8 @@ impl Engine {
             Packet::EvidenceRequest { known } => self.handle_evidence_request(peer, &known),
             Packet::Roster(packet) => self.handle_roster_packet(peer, packet),
             Packet::Fence(packet) => self.handle_fence_packet(peer, *packet),
+            Packet::SecondSession => self.send_promised_term(peer),
+            Packet::PromisedTerm(term) => self.handle_promised_term(peer, term),
             Packet::Receipt(packet) => self.handle_receipt_packet(peer, packet),
             Packet::StabilityQuery(slots) => self.handle_stability_query(peer, &slots),
             Packet::StabilityReports(reports) => self.handle_stability_reports(peer, &reports),
@@ -554,6 +556,9 @@ impl Protocol for Engine {
         self.send_responses(queues);
         self.poll_roster_sync();
         self.poll_current_state();
+        if self.publisher.is_displaced() {
+            self.output.transmits.clear();
+        }
         output.transmits.append(&mut self.output.transmits);
         output.events.append(&mut self.output.events);
     }

@@ -89,6 +89,11 @@ impl Engine {
         self.publisher.list_entries()
     }
 
+    /// Until this batch is durable, [`Self::list_outbox`] can omit an update that is still unsaved on disk.
+    pub fn get_outbox_change_batch(&self) -> u64 {
+        self.publisher.get_outbox_change_batch()
+    }
+
     /// Returns an update in the outbox, and its payload unless that is damaged.
     pub fn read_outbox_entry(&mut self, id: OutboxId) -> Result<Option<(OutboxEntry, Option<Bytes>)>, PublishError> {
         self.try_read(|engine| engine.publisher.read_entry(engine.durability.log(), id))

@@ -59,6 +59,10 @@ pub struct PrepareCount {
     pub highest: Option<Proposal>,
     /// Each message to fetch, and the members that claim to hold it.
     pub missing: BTreeMap<MessageRef, Vec<MemberId>>,
+    /// The members whose replies do not count for `has_quorum`, because this node lacks a proposal.
+    pub unresolved_members: Vec<MemberId>,
+    /// The slots that a quorum of the replies name.
+    pub common_slots: Vec<MessageRef>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -161,6 +165,13 @@ impl Proposer {
         }
     }
 
+    /// Asks `members` again, because a voter can discard a message that its reply has named.
+    pub fn renew_replies(&mut self, now: Duration, members: &[MemberId]) {
+        for &member in members {
+            self.unanswered.entry(member).or_insert(Retry { sent_at: now, interval: MAX_RETRY_INTERVAL });
+        }
+    }
+
     /// Returns whether `reply` answers the present request or its `Prepare`.
     pub fn is_current(&self, reply: &FenceReply) -> bool {
         self.request.is_some_and(|(signed, _)| signed.request.nonce == reply.nonce)
@@ -187,7 +198,7 @@ impl Proposer {
     }
 
     pub fn iter_unanswered(&self) -> impl Iterator<Item = MemberId> + '_ {
-        self.unanswered.keys().copied()
+        self.unanswered.keys().copied().filter(|member| !self.replies.contains_key(member))
     }
 
     pub fn has_accept_quorum(&self) -> bool {
@@ -207,7 +218,7 @@ impl Proposer {
         roster_version: u16,
         resolutions: &BTreeMap<Claim, Resolution>,
     ) -> PrepareCount {
-        let (mut count, mut reply_count, mut held_count) = (PrepareCount::default(), 0, 0);
+        let (mut count, mut reply_count, mut slot_counts) = (PrepareCount::default(), 0, BTreeMap::<_, usize>::new());
         for (&member, reply) in self.replies.iter().filter(|(_, reply)| reply.roster_version <= roster_version) {
             let mut is_held = true;
             for claim in iter_claims(reply) {
@@ -221,9 +232,17 @@ impl Proposer {
                     }
                 }
             }
-            (reply_count, held_count) = (reply_count + 1, held_count + usize::from(is_held || member == own_id));
+            reply_count += 1;
+            count.unresolved_members.extend((!is_held && member != own_id).then_some(member));
+            reply.slots.iter().for_each(|&slot| *slot_counts.entry(slot).or_default() += 1);
         }
-        PrepareCount { has_replies: reply_count >= self.quorum, has_quorum: held_count >= self.quorum, ..count }
+        slot_counts.retain(|_, slot_count| *slot_count >= self.quorum);
+        PrepareCount {
+            has_replies: reply_count >= self.quorum,
+            has_quorum: reply_count - count.unresolved_members.len() >= self.quorum,
+            common_slots: slot_counts.into_keys().collect(),
+            ..count
+        }
     }
 }
 

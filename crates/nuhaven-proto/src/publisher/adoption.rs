@@ -6,6 +6,8 @@ use super::api::{FailureCause, PublishError, UpdateStatus};
 use super::flight::WINDOW_DIVISOR;
 use super::keys::{SameUpdate, forward_outbox_id};
 use super::outbox::{Body, Number, Update};
+use super::phases::Loss;
+use super::stall::Stall;
 use super::state::Base;
 use super::{Context, Publisher, is_recorded};
 use crate::config::Window;
@@ -79,15 +81,25 @@ impl Publisher {
         self.check_queued_keys(context);
     }
 
-    /// Fails every signed update after the last stable one, and returns that.
-    pub(super) fn abandon_unstable(&mut self, context: &mut Context<'_>, lost_id: MessageId) -> Option<MessageRef> {
-        tracing::error!(%lost_id, "giving up the updates that depend on a message which too few members hold");
+    /// Fails the pending updates, and gives up the saved ones unless `keeps_saved`. Returns the last update that remains.
+    pub(super) fn abandon_unstable(&mut self, context: &mut Context<'_>, loss: Loss) -> Option<MessageRef> {
+        let Loss { id: lost_id, keeps_saved } = loss;
+        tracing::error!(%lost_id, keeps_saved, "giving up the updates that depend on a message which too few members hold");
+        if keeps_saved {
+            let mut signed = self.outbox.iter_signed(None);
+            let last_saved =
+                signed.rfind(|&(number, _)| self.outbox.get(number).is_saved).map(|(_, header)| header.slot());
+            drop(signed);
+            self.drop_signed(context.log, FailureCause::LostLink(lost_id), |header| Some(header.slot()) > last_saved);
+            return self.get_last_update();
+        }
         let stable = self.choose_stable_base(context);
         let last_recorded = context.recorded.get_chains(self.member_id).last().map(|chain| chain.last.seq);
         self.state.abandoned_through = last_recorded;
         let suffix = Suffix { updates: Vec::new(), prior: stable.update };
         self.replace_signed(context, suffix, stable, FailureCause::LostLink(lost_id));
         self.check_queued_keys(context);
+        (self.stall, self.abandoned_version) = (Stall::new(self.voting_time), context.rosters.current_version());
         stable.update
     }
 

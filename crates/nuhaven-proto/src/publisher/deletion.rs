@@ -17,7 +17,9 @@ impl Publisher {
         let number = self.find_in_outbox(outbox_id.to_id())?;
         let update = self.outbox.get(number);
         // Without a client's key, a request of this process has had no earlier attempt.
-        let is_first_attempt = |request: &Request| update.accepted_at.is_some() && request.bare_key_hash.is_none();
+        let is_first_attempt = |request: &Request| {
+            update.accepted_at.is_some() && request.bare_key_hash.is_none() && request.first_attempt_micros.is_none()
+        };
         let was_never_sent = match update.state() {
             UpdateState::Pending | UpdateState::Saved => return None,
             UpdateState::Queued => self.tip.is_some() || update.request().is_some_and(is_first_attempt),

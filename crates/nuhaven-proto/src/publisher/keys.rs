@@ -3,11 +3,12 @@
 use super::Publisher;
 use super::api::{PublishError, UpdateState, UpdateStatus};
 use super::outbox::{Body, Number, Request, Update};
-use crate::durability::Log;
+use super::state::SenderState;
+use crate::durability::{EntryKind, Log};
 use crate::message::{Attributes, Header, OutboxId, RequestDigest, compute_update_digest};
 use crate::recorded::RecordedUpdates;
 use crate::storage::{Record, SavedKey, derive_content_key};
-use crate::types::{KeyHash, MessageId, MessageRef};
+use crate::types::{KeyHash, MessageId, MessageRef, Seq};
 
 /// A past event that is dated further ahead of the node's clock shows that one of the two readings is wrong.
 pub(super) const MAX_SKEW_MICROS: u64 = 60_000_000;
@@ -170,9 +171,35 @@ impl Publisher {
         failed.find(|(_, update)| Fingerprint::from_update(update).is_some_and(is_same)).map(|(number, _)| number)
     }
 
+    /// Returns the state with the times of its gaps moved by as much as the wall clock has gained on the log's clock since the
+    /// last gap. A clock that was behind has dated them too early, and an outage cannot be told from its correction.
+    pub(super) fn date_gaps(&self, log: &mut Log, now_micros: u64) -> SenderState {
+        let gain_micros = self
+            .gap_clock_offset
+            .map_or(0, |offset| measure_clock_offset(log, now_micros).saturating_sub(offset).max(0).cast_unsigned());
+        let move_time =
+            |micros: u64| if micros == 0 { 0 } else { micros.saturating_add(gain_micros).min(now_micros).max(micros) };
+        SenderState {
+            gap_horizon_micros: move_time(self.state.gap_horizon_micros),
+            urgent_gap_horizon_micros: move_time(self.state.urgent_gap_horizon_micros),
+            open_gap: self.state.open_gap.map(|(seq, micros)| (seq, move_time(micros))),
+            ..self.state.clone()
+        }
+    }
+
+    /// Records that the keys of the updates up to `last_seq` may be inside a gap.
+    pub(super) fn open_gap(&mut self, log: &mut Log, now_micros: u64, last_seq: Seq) {
+        let last_seq = self.state.open_gap.map_or(last_seq, |(seq, _)| seq.max(last_seq));
+        self.state = SenderState { open_gap: Some((last_seq, now_micros)), ..self.date_gaps(log, now_micros) };
+        self.write_state(log);
+        let offset = self.gap_clock_offset.insert(measure_clock_offset(log, now_micros));
+        log.set_entry(EntryKind::GapClock.to_key(0), offset);
+    }
+
     /// Refuses a retry with an unknown key that this node may have forgotten.
     pub(super) fn check_horizon(&self, log: &mut Log, request: &Request) -> Result<(), PublishError> {
-        let (state, first_attempt_micros) = (&self.state, request.first_attempt_micros);
+        let (state, first_attempt_micros) =
+            (self.date_gaps(log, request.timestamp_micros), request.first_attempt_micros);
         // A thief's timestamp may be far in the future, so the time of the gap's discovery limits it. That time is no
         // limit if this node's clock is behind, which an attempt after `timestamp_micros` shows.
         let is_clock_behind = first_attempt_micros > Some(request.timestamp_micros);
@@ -262,6 +289,10 @@ impl Publisher {
             batch: log.request_sync(),
         }
     }
+}
+
+fn measure_clock_offset(log: &mut Log, now_micros: u64) -> i64 {
+    now_micros.wrapping_sub(log.storage.get_clock_micros()).cast_signed()
 }
 
 /// A pruned update of message format 1 has only the id of its key.

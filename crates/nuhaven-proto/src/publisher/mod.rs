@@ -6,6 +6,7 @@
 //! | `deletion` | Deletes an update, and refuses its retries |
 //! | `outbox`, `state` | What the log keeps |
 //! | `phases` | The state machine: when it fences, and when it signs |
+//! | `stall` | When it carries again, and when it gives up |
 //! | `adoption` | Makes the outbox continue from the result of a fence |
 //! | `signing` | Originals and carriers |
 //! | `flight`, `send_window` | How many slots are in the network |
@@ -26,6 +27,7 @@ mod phases;
 mod requests;
 mod send_window;
 mod signing;
+mod stall;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,10 +37,11 @@ use api::{FailureCause, PublishError, UpdateState, UpdateStatus};
 use flight::Flight;
 pub use legacy::import_earlier_id;
 use outbox::{Number, Outbox};
-use phases::{Phase, Stall};
+use phases::Phase;
 use rand_chacha::ChaCha12Rng;
 pub use requests::Checked;
 pub use send_window::estimate_idle_latency;
+use stall::Stall;
 use state::SenderState;
 
 use crate::broadcast::EvidenceSet;
@@ -96,6 +99,8 @@ pub struct Publisher {
     public_keys: PublicKeys,
     member_id: MemberId,
     state: SenderState,
+    /// See [`EntryKind::GapClock`].
+    gap_clock_offset: Option<i64>,
     outbox: Outbox,
     phase: Phase,
     flight: Flight,
@@ -112,9 +117,14 @@ pub struct Publisher {
     own_terms: Vec<u32>,
     /// Whether a voter has shown a later term than `restored_term` that this process has not used.
     has_other_directory: bool,
+    /// The voters that hear a second process with this key, and have promised a term above that of this one.
+    superseding_voters: BTreeSet<MemberId>,
+    is_displaced: bool,
     is_fence_requested: bool,
     /// The result of the last `Prepare` of this process.
     tip: Option<Option<MessageRef>>,
+    /// The `prev` of the first original of this process, unless a quorum has named it in the fence.
+    unconfirmed_prev: Option<MessageRef>,
     is_history_known: bool,
     /// The keys of updates in the outbox with which another data directory may have saved an update.
     fetched_keys: BTreeSet<KeyHash>,
@@ -129,6 +139,10 @@ pub struct Publisher {
     voting_time: Duration,
     maintained_at: Duration,
     stall: Stall,
+    /// The last roster version in which this process has given up its updates, or 0.
+    abandoned_version: u16,
+    /// The links that the next updates to sign wait for, each with the voting time of its first query.
+    awaited_links: BTreeMap<Slot, Duration>,
     /// The last delivery of an own slot.
     delivered_at: Duration,
     /// The same on the voting clock.
@@ -154,6 +168,7 @@ impl Publisher {
             key,
             member_id,
             state: SenderState::default(),
+            gap_clock_offset: None,
             outbox: Outbox::default(),
             phase: Phase::Starting { start_at: None },
             flight: Flight::default(),
@@ -164,8 +179,11 @@ impl Publisher {
             restored_term: 0,
             own_terms: Vec::new(),
             has_other_directory: false,
+            superseding_voters: BTreeSet::new(),
+            is_displaced: false,
             is_fence_requested: false,
             tip: None,
+            unconfirmed_prev: None,
             is_history_known: false,
             fetched_keys: BTreeSet::new(),
             is_base_confirmed: false,
@@ -174,6 +192,8 @@ impl Publisher {
             voting_time: Duration::ZERO,
             maintained_at: now,
             stall: Stall::default(),
+            abandoned_version: 0,
+            awaited_links: BTreeMap::new(),
             delivered_at: now,
             delivered_at_voting: Duration::ZERO,
             limited_until: Duration::ZERO,
@@ -213,6 +233,7 @@ impl Publisher {
         if recovered.last_incarnation.is_some() || !recovered.origins.is_empty() {
             log.append(Record::LegacyOutboxImported);
         }
+        self.gap_clock_offset = EntryKind::GapClock.decode_entries(recovered).next().map(|(_, offset)| offset);
         self.fetched_keys = self.outbox.iter().map(|(_, update)| update.outbox_id().key_hash).collect();
         self.restored_term = self.state.prepare.map_or(0, |prepare| prepare.request.term);
         let own_headers = recovered.messages.iter().filter(|header| header.slot().sender == self.member_id);
@@ -387,6 +408,13 @@ impl Publisher {
             None => {
                 keys::save_key(context.log, context.now.unix_micros, header, false);
                 self.fetched_keys.extend(self.outbox.iter_by_key(header.key_hash()).next().map(|_| header.key_hash()));
+                // A fence ignores the proposals of a retired key. The next original would fork, and name a pruned `prev`.
+                if matches!(self.phase, Phase::Signing(_))
+                    && Some(origin) > self.get_last_update()
+                    && !self.has_own_key(context, header.slot())
+                {
+                    self.start_fence(context);
+                }
             }
         }
         if let Some((_, gap_micros)) = self.state.open_gap.take_if(|(last, _)| origin.slot.seq > *last) {
@@ -407,9 +435,7 @@ impl Publisher {
                 Some(origin_slot) => Some(origin_slot),
                 None => {
                     if Some(last.seq) > self.state.known_through {
-                        let last_seq = self.state.open_gap.map_or(last.seq, |(seq, _)| seq.max(last.seq));
-                        self.state.open_gap = Some((last_seq, context.now.unix_micros));
-                        self.write_state(context.log);
+                        self.open_gap(context.log, context.now.unix_micros, last.seq);
                     }
                     // Another data directory has continued this chain.
                     let mut in_chain = self.outbox.iter_signed(None).map(|(_, header)| header.slot());

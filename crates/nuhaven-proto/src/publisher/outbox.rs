@@ -135,6 +135,8 @@ pub struct Outbox {
     unsaved_bytes: usize,
     /// The number and the size of the urgent ones among them.
     urgent_size: (usize, usize),
+    /// The batch with the last change or removal of an update that was not saved.
+    pub changed_batch: u64,
 }
 
 impl Outbox {
@@ -250,7 +252,7 @@ impl Outbox {
 
     /// Changes an update, and writes it to the log.
     pub fn modify(&mut self, log: &mut Log, number: Number, change: impl FnOnce(&mut Update)) {
-        let mut update = self.unindex_update(number);
+        let mut update = self.take_update(log, number);
         change(&mut update);
         update.batch = log.set_entry(EntryKind::Update.to_key(number), &update);
         self.index_update(number, update);
@@ -258,12 +260,12 @@ impl Outbox {
 
     /// The record of the delivery or the gap must follow in the same batch.
     pub fn mark_saved(&mut self, log: &mut Log, number: Number) {
-        let update = self.unindex_update(number);
+        let update = self.take_update(log, number);
         self.index_update(number, Update { is_saved: true, batch: log.request_sync(), ..update });
     }
 
     pub fn remove(&mut self, log: &mut Log, number: Number) -> Update {
-        let update = self.unindex_update(number);
+        let update = self.take_update(log, number);
         log.append(Record::Entry(EntryKind::Update.to_key(number), None));
         log.append(Record::Blob(EntryKind::Update.to_key(number), None));
         update
@@ -303,6 +305,14 @@ impl Outbox {
             }
         }
         self.updates.insert(number, update);
+    }
+
+    fn take_update(&mut self, log: &mut Log, number: Number) -> Update {
+        let update = self.unindex_update(number);
+        if !update.is_saved {
+            self.changed_batch = log.request_sync();
+        }
+        update
     }
 
     fn unindex_update(&mut self, number: Number) -> Update {

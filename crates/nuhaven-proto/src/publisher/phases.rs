@@ -17,9 +17,10 @@ use super::state::choose_term;
 use super::{Context, Publisher};
 use crate::fence::{FenceRequest, FenceStep, PrepareCount, Proposal};
 use crate::message::{Header, Message};
+use crate::sample::Samples;
 use crate::stability::Subject;
-use crate::timeouts::{ABANDON_TIMEOUT, STALL_TIMEOUT};
-use crate::types::{MessageId, MessageRef, Seq, Slot};
+use crate::timeouts::ABANDON_TIMEOUT;
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
 /// Without a publish, a node fences after a random part of this time per member. In a cold start, every node then gets 50
 /// requests per second.
@@ -37,12 +38,12 @@ pub enum Phase {
     Draining {
         last: Slot,
     },
-    /// `quorum_at` is the time since which it has had a quorum, and `replies_at` the voting time since which a quorum has
-    /// replied. With `lost_id`, it gives up the unstable updates.
     Preparing {
+        /// The time since which it has had a quorum.
         quorum_at: Option<Duration>,
+        /// The voting time since which a quorum has replied.
         replies_at: Option<Duration>,
-        lost_id: Option<MessageId>,
+        loss: Option<Loss>,
     },
     Accepting,
     Signing(Continuation),
@@ -52,14 +53,17 @@ pub enum Phase {
     Exhausted,
 }
 
-/// Measures, on the voting clock, for how long no later update has become stable.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Stall {
-    pub since: Duration,
-    highest_stable: Option<Seq>,
-    pub has_fenced: bool,
-    /// A dependency of the first unstable update that an honest member lacks.
-    pub lost_id: Option<MessageId>,
+impl Phase {
+    pub fn start_preparing(loss: Option<Loss>) -> Self {
+        Self::Preparing { quorum_at: None, replies_at: None, loss }
+    }
+}
+
+/// Makes a fence give up the unstable updates, which depend on the message `id`.
+#[derive(Clone, Copy, Debug)]
+pub struct Loss {
+    pub id: MessageId,
+    pub keeps_saved: bool,
 }
 
 impl Publisher {
@@ -101,8 +105,9 @@ impl Publisher {
             {
                 self.phase = Phase::Signing(Continuation { hold: None, ..continuation });
             }
-            // Members that have pruned an update cannot compare its id, so they echo no carrier that keeps its `seq`.
-            Phase::Signing(_) | Phase::Draining { .. } if self.is_blocked_by_stable_update(now) => {
+            Phase::Signing(_) | Phase::Draining { .. }
+                if self.is_blocked_by_stable_update(now) || self.is_blocked_by_prev(now) =>
+            {
                 self.start_fence(context)
             }
             Phase::Signing(continuation) if continuation.is_exhausted() => {
@@ -147,9 +152,17 @@ impl Publisher {
     }
 
     /// Returns whether the first undelivered slot is an overdue carrier whose update has become stable in another slot.
+    /// Members that have pruned an update cannot compare its id, so they echo no carrier that keeps its `seq`.
     fn is_blocked_by_stable_update(&self, now: Duration) -> bool {
         let stable_seq = self.state.base.update.map(|update| update.slot.seq);
         self.find_overdue(now).is_some() && self.flight.get_oldest_origin() <= stable_seq
+    }
+
+    /// Returns whether the first undelivered slot is an overdue original whose `prev` the voters may be unable to compare.
+    /// It may be inside their gap, or a retired key's later messages may have followed it. A carrier needs no such id.
+    fn is_blocked_by_prev(&self, now: Duration) -> bool {
+        let overdue = self.find_overdue(now).and_then(|overdue| self.find_signed(overdue));
+        overdue.and_then(Header::prev).is_some_and(|prev| Some(prev) == self.unconfirmed_prev)
     }
 
     /// A process cannot tell a restart from a restore, so it signs nothing in the previous term.
@@ -185,11 +198,11 @@ impl Publisher {
         let prepare = request.sign(roster.federation, &self.key);
         (self.known_term, self.state.prepare) = (term, Some(prepare));
         self.own_terms.push(term);
+        self.superseding_voters.clear();
         let batch = self.write_state(context.log);
         self.fence_steps.push(FenceStep::Send(prepare, batch));
         self.query_deliveries(context);
-        let lost_id = if let Phase::Preparing { lost_id, .. } = self.phase { lost_id } else { None };
-        self.phase = Phase::Preparing { quorum_at: None, replies_at: None, lost_id };
+        self.phase = Phase::start_preparing(if let Phase::Preparing { loss, .. } = self.phase { loss } else { None });
     }
 
     /// Handles a request with a signature of this node's key, which a voter has shown.
@@ -224,14 +237,39 @@ impl Publisher {
         match self.phase {
             Phase::Preparing { .. } | Phase::Accepting if term >= own.term => self.start_fence(context),
             // A quorum has promised this process's term, so no earlier process can have completed a fence above it.
-            Phase::Signing(_) if term > own.term && proposal_version >= Some(own.roster_version) => {
-                tracing::error!("{}", PublishError::Fenced);
-                self.flight.clear();
-                self.phase = Phase::Fenced;
-            }
+            Phase::Signing(_) if term > own.term && proposal_version >= Some(own.roster_version) => self.stop_signing(),
             Phase::Draining { .. } | Phase::Signing(_) if term > own.term => self.start_fence(context),
             _ => {}
         }
+    }
+
+    /// Handles the term that `voter` has promised while it hears two processes with this key.
+    ///
+    /// Once a quorum has promised this process's term, the other members and the liars are fewer than `commit_threshold`. So
+    /// that many higher promises show a later process, even if it has published nothing.
+    pub fn handle_promised_term(&mut self, samples: &Samples, voter: MemberId, term: u32) {
+        let is_higher = self.state.prepare.is_some_and(|prepare| term > prepare.request.term);
+        if !is_higher || !matches!(self.phase, Phase::Signing(_) | Phase::Fenced) {
+            return;
+        }
+        self.superseding_voters.insert(voter);
+        self.superseding_voters.retain(|&voter| samples.get_voter(voter).is_some());
+        if !self.is_displaced && self.superseding_voters.len() >= samples.current().thresholds.commit_threshold.into() {
+            self.is_displaced = true;
+            self.stop_signing();
+        }
+    }
+
+    /// Returns whether a later process with this key is running. This one must send nothing, or it would take that one's
+    /// sessions.
+    pub fn is_displaced(&self) -> bool {
+        self.is_displaced
+    }
+
+    fn stop_signing(&mut self) {
+        tracing::error!("{}", PublishError::Fenced);
+        self.flight.clear();
+        self.phase = Phase::Fenced;
     }
 
     pub fn is_preparing(&self) -> bool {
@@ -252,19 +290,28 @@ impl Publisher {
         (has_quorum || is_overdue) && (now >= *quorum_at.get_or_insert(now) + get_query_time(context) || is_settled)
     }
 
-    /// Ends the `Prepare`. See [`Self::adopt_tip`].
-    pub fn finish_prepare(&mut self, context: &mut Context<'_>, tip: Option<MessageRef>, fetched: Vec<Message>) {
-        let (Phase::Preparing { lost_id, .. }, Some(prepare)) = (self.phase, self.state.prepare) else { return };
+    /// Ends the `Prepare`. See [`Self::adopt_tip`] and [`PrepareCount::common_slots`].
+    pub fn finish_prepare(
+        &mut self,
+        context: &mut Context<'_>,
+        tip: Option<MessageRef>,
+        fetched: Vec<Message>,
+        common_slots: &[MessageRef],
+    ) {
+        let (Phase::Preparing { loss, .. }, Some(prepare)) = (self.phase, self.state.prepare) else { return };
         let mut tip = self.skip_second_copies(context, tip, &fetched);
         // The keys of a restored directory can be judged from here on.
         self.tip = Some(tip);
-        match lost_id {
-            Some(lost_id) => {
-                tip = self.abandon_unstable(context, lost_id);
-                (self.tip, self.stall) = (Some(tip), Stall { since: self.voting_time, ..Stall::default() });
+        match loss {
+            Some(loss) => {
+                tip = self.abandon_unstable(context, loss);
+                self.tip = Some(tip);
             }
             None => self.adopt_tip(context, tip, fetched),
         }
+        // Only the first fence of a process sets it, so an overload cannot cause one fence after another.
+        self.unconfirmed_prev =
+            self.state.base.slot.filter(|base| self.last_signed_seq.is_none() && !common_slots.contains(base));
         self.state.proposal = Some(Proposal { term: prepare.request.term, update: tip });
         let batch = self.write_state(context.log);
         self.phase = Phase::Accepting;
@@ -284,46 +331,6 @@ impl Publisher {
         let continuation = Continuation::new(prepare.request.term, context.rosters.current_version(), None);
         self.phase = Phase::Signing(continuation);
         self.update_history_state(context.recorded);
-    }
-
-    /// Revocations and disk losses can leave too few holders of what was stable, and members may refuse a carrier that keeps
-    /// its `seq`. A stalled sender therefore asks again, and carries from further back. If that fails too, it gives up.
-    fn check_stall(&mut self, context: &mut Context<'_>) {
-        let stable_seq = self.state.base.update.filter(|_| self.is_base_confirmed).map(|update| update.slot.seq);
-        if stable_seq > self.stall.highest_stable || (self.is_base_confirmed && !self.outbox.has_signed()) {
-            let highest_stable = stable_seq.max(self.stall.highest_stable);
-            self.stall = Stall { since: self.voting_time, highest_stable, ..Stall::default() };
-        }
-        let duration = self.voting_time - self.stall.since;
-        if duration < STALL_TIMEOUT || self.is_preparing() {
-            return;
-        }
-        self.stall.lost_id = self.find_lost_dependency(context);
-        // Saved updates may still spread, so they are given up only for the sake of others.
-        let lost_id =
-            self.stall.lost_id.filter(|_| duration >= ABANDON_TIMEOUT && self.outbox.get_unsaved_size().0 > 0);
-        if !self.stall.has_fenced || lost_id.is_some() {
-            tracing::warn!(?duration, "no update of this node has become stable although a quorum votes");
-            context.stability.clear();
-            (self.stall.has_fenced, self.is_base_confirmed) = (true, false);
-            self.state.renumbered_version = context.rosters.current_version();
-            self.phase = Phase::Preparing { quorum_at: None, replies_at: None, lost_id };
-            self.start_fence(context);
-        }
-    }
-
-    /// Returns a dependency of the first unstable update that an honest member lacks. Without one, members that claim to
-    /// vote and do not may be the cause, and waiting loses nothing.
-    fn find_lost_dependency(&self, context: &mut Context<'_>) -> Option<MessageId> {
-        let first = self.outbox.iter_signed(None).next().map(|(_, header)| header);
-        let updates = first.into_iter().flat_map(|header| header.links().chain(header.prior()));
-        let slots = self.state.base.slot.map(|slot| (Subject::Slot, slot));
-        let mut is_lost = |&(subject, dependency): &(Subject, MessageRef)| {
-            !context.stability.request(context.now.monotonic, subject, dependency.slot)
-                && context.stability.is_refuted(context.samples, subject, dependency.slot)
-        };
-        let dependencies = updates.map(|update| (Subject::UpdateWithId(update.id), update)).chain(slots);
-        dependencies.filter(&mut is_lost).last().map(|(_, dependency)| dependency.id)
     }
 }
 

@@ -16,7 +16,6 @@ use crate::flow::Rate;
 use crate::message::{OutboxId, check_limits, compute_request_digest};
 use crate::recorded::RecordedUpdates;
 use crate::roster::Quota;
-use crate::stability::Subject;
 use crate::storage::{Found, Lookup};
 use crate::types::{MessageId, MessageRef};
 
@@ -79,7 +78,10 @@ impl Publisher {
                 Checked::Repeated(status)
             }
             (None, _) => {
-                check_tombstone(context.log, &request)?;
+                // Another data directory may have published the deleted update.
+                let is_final = self.is_history_known && !context.is_recovering;
+                check_tombstone(context.log, &request)
+                    .map_err(|error| if is_final { error } else { PublishError::HistoryUnknown })?;
                 let (urgent_count, urgent_bytes) = self.outbox.get_urgent_size();
                 let uses_reserve = request.is_urgent()
                     && urgent_count < MAX_OUTBOX_MESSAGES / URGENT_RESERVE_DIVISOR
@@ -134,7 +136,7 @@ impl Publisher {
         let key_hash = request.key_hash;
         for link in request.links.iter().filter_map(|link| link.update) {
             if self.needs_stability(context, link) {
-                context.stability.request(context.now.monotonic, Subject::Update, link.slot);
+                context.stability.request_recent_update(context.now.monotonic, link.slot);
             }
         }
         let is_next = self.outbox.is_next_to_sign(&request, None)
@@ -238,6 +240,11 @@ impl Publisher {
             let (reference, batch) = (Some(original), log.request_sync());
             Some(UpdateStatus { outbox_id, reference, state: UpdateState::Saved, is_provisional: false, batch })
         })
+    }
+
+    /// Until this batch is durable, [`Self::list_entries`] can omit an update that is still unsaved on disk.
+    pub fn get_outbox_change_batch(&self) -> u64 {
+        self.outbox.changed_batch
     }
 
     /// Lists the failed, then the pending and then the queued updates.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::api::FailureCause;
+use super::api::{FailureCause, Link};
 use super::outbox::{Body, Number, Request};
 use super::requests::OVERLOAD_MEMORY;
 use super::{Context, Phase, Publisher};
@@ -14,7 +14,7 @@ use crate::fence::MAX_CARRIER_CHAINS;
 use crate::keys::verify_signature;
 use crate::message::{CarrierDraft, Content, Draft, Header, Message, Prior};
 use crate::stability::Subject;
-use crate::timeouts::{GAP_DEADLINE, STALL_TIMEOUT};
+use crate::timeouts::{GAP_DEADLINE, LOSS_TIMEOUT, STALL_TIMEOUT};
 use crate::types::{MessageRef, Seq, Slot};
 
 /// Bounds the signatures of one pass over the queue.
@@ -68,7 +68,7 @@ impl Publisher {
 
     /// Returns whether the next slot is an original. Behind a lost message, an update stays unsigned, so that it need not fail.
     pub(super) fn can_sign(&self, context: &Context<'_>) -> bool {
-        self.stall.lost_id.is_none()
+        self.stall.lost.is_none()
             && self
                 .get_continuation(context)
                 .is_some_and(|open| self.outbox.iter_signed(open.last_origin_seq).next().is_none())
@@ -76,6 +76,10 @@ impl Publisher {
 
     /// Signs or fails the queued updates in order, urgent ones first, up to the first that must wait.
     pub fn sign_queue(&mut self, context: &mut Context<'_>) {
+        // Its queries have ended, or belong to updates that are gone.
+        if !self.can_sign(context) || self.outbox.iter_queued().next().is_none() {
+            self.awaited_links.clear();
+        }
         for _ in 0..MAX_SIGNATURES_PER_PASS {
             let mut numbers = self.outbox.list_next_to_sign().into_iter().flatten();
             if !numbers.any(|number| self.can_sign(context) && self.try_sign(context, number)) {
@@ -89,7 +93,9 @@ impl Publisher {
         let update = self.outbox.get(number);
         let (mut request, accepted_at) = (update.request().expect("it is queued").clone(), update.accepted_at);
         let unknown_link = self.resolve_links(context.log, context.recorded, &mut request.links);
-        let links = match unknown_link {
+        // A retry or a deletion can put a cited update behind its reply, where each would wait for the other.
+        let is_later = |link: &&Link| link.update.is_none() && self.find_in_outbox(link.id) >= Some(number);
+        let links = match unknown_link.or(request.links.iter().find(is_later).map(|link| link.id)) {
             // It may name an update that this node has yet to get back from its peers.
             Some(_) if !self.is_history_known || context.is_recovering => return false,
             Some(id) => match self.poll_entry_links(context, number) {
@@ -119,18 +125,19 @@ impl Publisher {
     }
 
     /// A signed update cannot be skipped, so what it cites must be able to spread without its sender. An update of the
-    /// current roster version can, because a quorum of that version was ready for it.
+    /// current roster version can, because a quorum of that version was ready for it, unless disks were lost since.
     pub(super) fn needs_stability(&self, context: &Context<'_>, link: MessageRef) -> bool {
-        if link.slot.sender == self.member_id {
-            Some(link.slot.seq) <= self.state.abandoned_through
-        } else {
-            link.slot.seq.roster_version() < context.rosters.current_version()
-        }
+        let version = context.rosters.current_version();
+        // An update in the outbox is carried before its reply.
+        self.find_signed(link).is_none()
+            && (link.slot.seq.roster_version() < version
+                || self.abandoned_version == version
+                || (link.slot.sender == self.member_id && Some(link.slot.seq) <= self.state.abandoned_through))
     }
 
     /// Returns the links of `request` once all are stable. `accepted_at` is on the voting clock.
     pub(super) fn poll_links(
-        &self,
+        &mut self,
         context: &mut Context<'_>,
         request: &Request,
         accepted_at: Option<Duration>,
@@ -140,14 +147,21 @@ impl Publisher {
         };
         let (is_overdue, mut are_stable) = (accepted_at.is_some_and(|at| self.voting_time >= at + STALL_TIMEOUT), true);
         for &link in &links {
-            if self.needs_stability(context, link)
-                && !context.stability.request(context.now.monotonic, Subject::Update, link.slot)
+            if !self.needs_stability(context, link)
+                || context.stability.request_recent_update(context.now.monotonic, link.slot)
             {
-                if is_overdue && context.stability.is_refuted(context.samples, Subject::Update, link.slot) {
-                    return Err(FailureCause::LostLink(link.id));
-                }
-                are_stable = false;
+                self.awaited_links.remove(&link.slot);
+                continue;
             }
+            // With silent members, the reports can show neither that it is stable nor that an honest member lacks it.
+            let awaited_since = *self.awaited_links.entry(link.slot).or_insert(self.voting_time);
+            if is_overdue
+                && (self.voting_time >= awaited_since + LOSS_TIMEOUT
+                    || context.stability.is_refuted(context.samples, Subject::Update, link.slot))
+            {
+                return Err(FailureCause::LostLink(link.id));
+            }
+            are_stable = false;
         }
         Ok(are_stable.then_some(links))
     }

@@ -85,6 +85,10 @@ pub enum Packet {
     ReplaceShards(u32),
     /// Ends a pause early.
     ResumeShards,
+    /// The transport gives it to the engine if packets arrive on a session that has been replaced from another address.
+    SecondSession,
+    /// The answer to that: the term that the responder has promised to the receiver's key. It goes out on every session.
+    PromisedTerm(u32),
     /// Any kind of a later release. Its content is not read.
     #[serde(other)]
     Unknown,

@@ -92,10 +92,15 @@ impl Flusher {
     }
 
     /// Returns the oldest file if its keys have expired, or if the files exceed their share and it is not the only one.
+    ///
+    /// A file from before a lowered limit can have most of the keys. It stays in the working space until later ones replace it.
     pub(super) fn find_expired_key_file(&self) -> Option<KeyFile> {
         let state = self.shared.state.read();
         let (oldest, later) = state.log.key_files.split_first()?;
-        let is_share_full = !later.is_empty() && state.get_key_bytes() > self.get_max_key_bytes();
+        let (key_bytes, max_bytes) = (state.get_key_bytes(), self.get_max_key_bytes());
+        let is_needed = key_bytes - oldest.size < max_bytes - max_bytes / FILES_PER_SHARE;
+        let is_share_full =
+            !later.is_empty() && key_bytes > max_bytes + if is_needed { self.config.working_bytes } else { 0 };
         (is_share_full || oldest.last_micros < state.get_min_key_micros()).then(|| oldest.clone())
     }
 

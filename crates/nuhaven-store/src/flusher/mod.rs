@@ -31,7 +31,7 @@ const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// A message leaves the cache after one to two times this long.
 const CACHE_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_mins(1);
-const MIN_SEGMENT_COUNT: u64 = 16;
+pub const MIN_SEGMENT_COUNT: u64 = 16;
 /// The changes since the snapshot take at most an eighth of the largest segment that `max_bytes` allows.
 const MAX_BYTES_PER_CHANGE: u64 = 8 * MIN_SEGMENT_COUNT * append::RECORD_SIZE;
 

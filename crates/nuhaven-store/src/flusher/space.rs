@@ -16,9 +16,7 @@ impl Flusher {
     /// Returns whether the sync of `plan` requires the oldest segment to be pruned.
     ///
     /// The files may exceed `max_bytes` by the open messages. Up to `working_bytes` in all, they may also exceed it by
-    /// entries that a follower has not read, and by a segment that has most of the history. All three need a disk with room,
-    /// except for the unread entries in the newest quarter of the limit. Open messages can fill the whole limit, and entries
-    /// would then be pruned by the sync that writes them.
+    /// entries that a follower has not read, and by a segment that has most of the history. All three need a disk with room.
     pub(super) fn is_over_limit(&self, plan: SyncPlan) -> Result<bool, StoreError> {
         let state = self.shared.state.read();
         let (history_headroom, open_headroom) = self.estimate_headroom(&state, plan);
@@ -29,14 +27,11 @@ impl Flusher {
             return Ok(false);
         }
         let (oldest, later) = state.retained_segments().split_first().expect("a state has an active segment");
-        let later_size = later.iter().map(|segment| segment.size).sum::<u64>();
-        let has_most_history = later_size < history_limit / 4;
-        let is_unread = || self.shared.followers.lock().has_follower_in(&oldest.positions());
-        let is_needed = || has_most_history || is_unread();
+        let has_most_history = later.iter().map(|segment| segment.size).sum::<u64>() < history_limit / 4;
+        let is_needed = || has_most_history || self.shared.followers.lock().has_follower_in(&oldest.positions());
         let is_allowed = excess_bytes <= self.estimate_exempt_size(&state) + open_headroom
             || excess_bytes <= self.config.working_bytes && is_needed();
-        let needs_room = later_size + oldest.size >= history_limit / 4 || !is_unread();
-        Ok(!is_allowed || needs_room && self.shared.file_system.get_available_bytes()? < headroom)
+        Ok(!is_allowed || self.shared.file_system.get_available_bytes()? < headroom)
     }
 
     /// Returns the space for writing `message_count` open messages of `message_bytes`, with their share of the checkpoints.

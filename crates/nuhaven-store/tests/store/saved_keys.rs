@@ -238,6 +238,28 @@ fn horizon_covers_the_keys_that_a_power_loss_a_changed_limit_or_a_deleted_file_r
     assert!((1..25).contains(&count_recognized_minutes(&mut reopen_store(&disk, Config::new(2)), 25)));
 }
 
+/// The older file exceeds the lowered share of about 6,000 keys, and the newer one has few.
+#[test]
+fn lowered_limit_keeps_the_newest_keys_whatever_the_size_of_the_old_files() {
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::try_open(disk.clone(), Config { segment_size: MAX_BYTES, ..Config::new(1) }).unwrap();
+    for (sender, numbers) in [(0, 0..8000), (1, 8000..8001)] {
+        store.commit_records(&Vec::from_iter(numbers.map(|number| Record::SavedKey(create_key(number)))));
+        store.deliver_messages(&create_chain(sender, 0..100, 60_000));
+    }
+    assert_eq!(count_key_files(&disk), 2);
+    drop(store);
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MAX_BYTES, ..Config::new(2) }).unwrap();
+    for key in (4000..8001).map(create_key) {
+        assert_eq!(store.writer.find_saved_key(key.key_hash), Some(key));
+    }
+    for start in (10_000..20_000).step_by(200) {
+        store.commit_records(&Vec::from_iter((start..start + 200).map(|number| Record::SavedKey(create_key(number)))));
+        store.advance_minutes(1).unwrap();
+    }
+    assert_eq!(store.writer.find_saved_key(create_key(0).key_hash), None);
+}
+
 #[test]
 fn distant_reading_of_the_wall_clock_leaves_no_trace_in_the_horizon() {
     for wrong_micros in [0, 1 << 60] {

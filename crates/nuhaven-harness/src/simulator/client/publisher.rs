@@ -2,14 +2,17 @@
 //!
 //! A publication with an even index waits for `saved`, and is repeated after a crash. One with an odd index has
 //! `timeout_ms=0` and `queue=true`, and after a crash its client only looks it up.
+//!
+//! An *irregular* client also sends its retries in reverse order, and gives each [`Irregularity`] to some publications.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use nuhaven_node::publishing::{PublishOutcome, PublishRequests};
 use nuhaven_oracle::{Exchange, Failure, Id, Response};
 use nuhaven_proto::engine::{
-    Engine, Event, FailureCause, Link, PublishError, PublishRequest, UpdateState, UpdateStatus,
+    Deletion, Engine, Event, FailureCause, Link, PublishError, PublishRequest, UpdateState, UpdateStatus,
 };
 use nuhaven_proto::message::{Header, OutboxId};
 use nuhaven_proto::types::{KeyHash, MessageId, Now};
@@ -42,6 +45,21 @@ enum State {
     Accepted(OutboxId),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Irregularity {
+    /// If it is queued, it is deleted, and then repeated with its `first_attempt`.
+    Deleted,
+    CitesFirstOwnUpdate,
+    CitesOutboxId,
+}
+
+fn get_irregularity(environment: &Environment, index: u32) -> Option<Irregularity> {
+    use Irregularity::*;
+    // The modulus is odd, so each one meets both kinds of request.
+    let irregularity = [Deleted, CitesFirstOwnUpdate, CitesOutboxId].get(index as usize % 7).copied();
+    irregularity.filter(|_| environment.options.has_irregular_clients)
+}
+
 /// What a retry repeats.
 struct FirstAttempt {
     /// `None` if the next request counts as the first.
@@ -71,6 +89,11 @@ pub struct Publisher {
     /// For each publication, its catalog index once this client has received it.
     received: Vec<Option<u32>>,
     last_byzantine_id: Option<MessageId>,
+    first_saved_id: Option<MessageId>,
+    /// The outbox id of the last queued update that the client never deletes.
+    last_outbox_id: Option<OutboxId>,
+    /// The deletions that are not durable yet, each with its batch.
+    deletions: Vec<(u32, Deletion, u64)>,
 }
 
 impl Publisher {
@@ -108,6 +131,9 @@ impl Publisher {
 
     pub fn handle_disconnect(&mut self, at: Duration, exchanges: &mut Vec<Exchange>) {
         (self.requests, self.statuses) = Default::default();
+        for (index, ..) in std::mem::take(&mut self.deletions) {
+            self.request_publication(index);
+        }
         for (index, state) in self.open.clone() {
             match state {
                 State::Accepted(_) if index % 2 == 1 => _ = self.changed.insert(index),
@@ -160,12 +186,23 @@ impl Publisher {
             return;
         }
         self.retry_at = None;
-        for index in std::mem::take(&mut self.unsent) {
+        let mut indexes = Vec::from_iter(std::mem::take(&mut self.unsent));
+        if environment.options.has_irregular_clients {
+            indexes.sort_by_key(|index| Reverse(self.first_attempts.contains_key(index).then_some(*index)));
+        }
+        for index in indexes {
             if !self.first_attempts.contains_key(&index) {
-                let Some(link_ids) = self.find_link_ids(environment, index) else {
+                let Some(mut link_ids) = self.find_link_ids(environment, index) else {
                     self.unsent.insert(index);
                     continue;
                 };
+                let own_link_id = match get_irregularity(environment, index) {
+                    Some(Irregularity::CitesFirstOwnUpdate) => self.first_saved_id,
+                    Some(Irregularity::CitesOutboxId) => self.last_outbox_id.map(OutboxId::to_id),
+                    _ => None,
+                };
+                // The workload's links may name the same update.
+                link_ids.extend(own_link_id.filter(|_| link_ids.is_empty()));
                 self.first_attempts.insert(index, FirstAttempt { unix_micros: None, link_ids });
             }
             let attempt = self.first_attempts.get_mut(&index).expect("it was just inserted");
@@ -211,6 +248,10 @@ impl Publisher {
             self.look_up_changed_updates(call);
         }
         let durable_batch = call.engine.durable_batch();
+        for (index, deletion, _) in Vec::from_iter(self.deletions.extract_if(.., |(.., batch)| *batch <= durable_batch))
+        {
+            self.record_response(call, index, to_deletion_response(deletion), Some(State::Unsent));
+        }
         for (index, status) in Vec::from_iter(self.statuses.extract_if(.., |(_, status)| status.batch <= durable_batch))
         {
             if matches!(self.open.get(&index), Some(State::Accepted(_))) {
@@ -246,6 +287,7 @@ impl Publisher {
             UpdateState::Pending => (Response::Pending(id), accepted),
             UpdateState::Saved => {
                 self.last_saved = Some(index);
+                self.first_saved_id.get_or_insert(MessageId(id.0));
                 (Response::Saved(id), None)
             }
             UpdateState::Failed(_) if status.is_provisional => {
@@ -266,6 +308,15 @@ impl Publisher {
             UpdateState::Failed(_) => (Response::Failed(Failure::Other), None),
         };
         self.record_response(call, index, response, next_state);
+        if status.state != UpdateState::Queued {
+            return;
+        }
+        if get_irregularity(call.environment, index) != Some(Irregularity::Deleted) {
+            self.last_outbox_id = Some(status.outbox_id);
+        } else if let Some((deletion, batch)) = call.engine.delete_update(status.outbox_id) {
+            self.deletions.push((index, deletion, batch));
+            self.open.insert(index, State::Unsent);
+        }
     }
 
     fn record_refusal(&mut self, call: &mut Call, index: u32, error: &PublishError) {
@@ -277,7 +328,9 @@ impl Publisher {
                     .add(Promise::Liveness, format_args!("node {node} refused publication {index}: {error}"));
                 (Response::Rejected, None)
             }
-            PublishError::UnknownLink(_) if call.environment.is_pruning() => {
+            PublishError::Deleted(deletion) => (to_deletion_response(*deletion), None),
+            // A cited outbox id may have failed or been lost with the disk.
+            PublishError::UnknownLink(id) if call.environment.is_pruning() || OutboxId::parse(*id).is_some() => {
                 (Response::Failed(Failure::UnknownLink), None)
             }
             PublishError::OutcomeUnknown { .. } => (Response::Failed(Failure::OutcomeUnknown), None),
@@ -321,6 +374,10 @@ impl Publisher {
         let byzantine_id = self.last_byzantine_id.filter(|_| publication.cites_byzantine);
         publication.links.iter().map(find_id).chain(byzantine_id.map(Some)).collect()
     }
+}
+
+fn to_deletion_response(deletion: Deletion) -> Response {
+    Response::Failed(if deletion == Deletion::NeverSent { Failure::Deleted } else { Failure::DeletedMaybeSent })
 }
 
 fn get_due_time(environment: &Environment, index: u32) -> Nanos {

@@ -16,6 +16,8 @@ use crate::scenario::{Network, Scenario, create_rng};
 
 /// The share of the seeds that give a series of roster changes. The others give overlapping faults.
 const ROSTER_SERIES_SHARE: f64 = 0.35;
+/// The share of the seeds with [`Options::has_irregular_clients`].
+const IRREGULAR_CLIENT_SHARE: f64 = 0.5;
 const SUBSCRIBER_COUNT: usize = 2;
 /// It is lower than for other simulations, because a schedule has its own thread pool.
 const MIN_PARALLEL_NODE_COUNT: usize = 25;
@@ -41,6 +43,8 @@ impl Schedule {
             false => faults::generate_schedule(rng, seed),
         };
         schedule.options.subscriber_count = SUBSCRIBER_COUNT;
+        schedule.options.has_irregular_clients = create_rng(seed, "clients").random_bool(IRREGULAR_CLIENT_SHARE);
+        schedule.features.extend(schedule.options.has_irregular_clients.then(|| "irregular-clients".into()));
         schedule.actions.sort_by_key(|(at, _)| *at);
         schedule.features.sort_unstable();
         schedule.features.dedup();

@@ -1,0 +1,103 @@
+//! Ends a stall, in which a quorum votes and no own update becomes stable.
+//!
+//! Revocations and disk losses can leave too few holders of what was stable, and members may refuse a carrier that keeps its
+//! `seq`. A stalled sender therefore asks again, and carries from further back. If a dependency is still missing, it gives up.
+
+use std::time::Duration;
+
+use super::api::FailureCause;
+use super::phases::{Loss, Phase};
+use super::{Context, Publisher};
+use crate::stability::Subject;
+use crate::timeouts::{ABANDON_TIMEOUT, LOSS_TIMEOUT, STALL_TIMEOUT};
+use crate::types::{MessageRef, Seq};
+
+/// Measures, on the voting clock, for how long no later update has become stable.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stall {
+    pub since: Duration,
+    highest_stable: Option<Seq>,
+    pub has_fenced: bool,
+    /// A dependency of the first unstable update that an honest member lacks, and since when that has been so.
+    pub lost: Option<(MessageRef, Duration)>,
+}
+
+impl Stall {
+    pub fn new(since: Duration) -> Self {
+        Self { since, ..Self::default() }
+    }
+}
+
+impl Publisher {
+    pub(super) fn check_stall(&mut self, context: &mut Context<'_>) {
+        let stable_seq = self.state.base.update.filter(|_| self.is_base_confirmed).map(|update| update.slot.seq);
+        if stable_seq > self.stall.highest_stable || (self.is_base_confirmed && !self.outbox.has_signed()) {
+            self.stall =
+                Stall { highest_stable: stable_seq.max(self.stall.highest_stable), ..Stall::new(self.voting_time) };
+        }
+        let duration = self.voting_time - self.stall.since;
+        if duration < STALL_TIMEOUT || self.is_preparing() {
+            return;
+        }
+        self.stall.lost = self.find_lost_dependency(context).map(|dependency| {
+            self.stall.lost.filter(|&(previous, _)| previous == dependency).unwrap_or((dependency, self.voting_time))
+        });
+        let loss =
+            self.stall.lost.filter(|&(_, since)| self.voting_time >= since + LOSS_TIMEOUT).map(|(lost, _)| Loss {
+                id: lost.id,
+                keeps_saved: duration < ABANDON_TIMEOUT && self.may_saved_updates_spread(context, lost),
+            });
+        match loss {
+            _ if !self.stall.has_fenced => self.fence_after_stall(context, None),
+            Some(loss) if loss.keeps_saved => self.fail_updates_behind_saved(context, loss),
+            // Saved updates are given up only for the sake of others.
+            Some(loss) if self.outbox.get_unsaved_size().0 > 0 => self.fence_after_stall(context, Some(loss)),
+            _ => {}
+        }
+    }
+
+    /// Returns whether the outbox has saved updates, and the sender of their dependency `lost` can still return and carry it.
+    fn may_saved_updates_spread(&self, context: &Context<'_>, lost: MessageRef) -> bool {
+        lost.slot.sender != self.member_id
+            && context.rosters.current().roster().get_active(lost.slot.sender).is_some()
+            && self.outbox.iter_signed(None).next().is_some_and(|(number, _)| self.outbox.get(number).is_saved)
+    }
+
+    /// A later update could pass the saved ones only by making them unreachable for good, so it fails instead.
+    fn fail_updates_behind_saved(&mut self, context: &mut Context<'_>, loss: Loss) {
+        let is_overdue = |&number: &_| {
+            self.voting_time >= self.outbox.get(number).accepted_at.unwrap_or_default() + STALL_TIMEOUT + LOSS_TIMEOUT
+        };
+        for number in Vec::from_iter(self.outbox.iter_queued().take_while(is_overdue)) {
+            self.fail_update(context.log, number, FailureCause::LostLink(loss.id));
+        }
+        if self.outbox.iter_signed(None).next_back().is_some_and(|(number, _)| !self.outbox.get(number).is_saved) {
+            self.phase = Phase::start_preparing(Some(loss));
+            self.start_fence(context);
+        }
+    }
+
+    fn fence_after_stall(&mut self, context: &mut Context<'_>, loss: Option<Loss>) {
+        let duration = self.voting_time - self.stall.since;
+        tracing::warn!(?duration, "no update of this node has become stable although a quorum votes");
+        context.stability.clear();
+        (self.stall.has_fenced, self.is_base_confirmed) = (true, false);
+        self.state.renumbered_version = context.rosters.current_version();
+        self.phase = Phase::start_preparing(loss);
+        self.start_fence(context);
+    }
+
+    /// Returns a dependency of the first unstable update that an honest member lacks. Without one, members that claim to
+    /// vote and do not may be the cause, and waiting loses nothing.
+    fn find_lost_dependency(&self, context: &mut Context<'_>) -> Option<MessageRef> {
+        let first = self.outbox.iter_signed(None).next().map(|(_, header)| header);
+        let updates = first.into_iter().flat_map(|header| header.links().chain(header.prior()));
+        let slots = self.state.base.slot.map(|slot| (Subject::Slot, slot));
+        let mut is_lost = |&(subject, dependency): &(Subject, MessageRef)| {
+            !context.stability.request(context.now.monotonic, subject, dependency.slot)
+                && context.stability.is_refuted(context.samples, subject, dependency.slot)
+        };
+        let dependencies = updates.map(|update| (Subject::UpdateWithId(update.id), update)).chain(slots);
+        dependencies.filter(&mut is_lost).last().map(|(_, dependency)| dependency)
+    }
+}
