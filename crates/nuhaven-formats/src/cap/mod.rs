@@ -64,12 +64,24 @@ pub struct Info {
 #[derive(Debug, PartialEq)]
 struct Area {
     description: String,
+    /// Each is a name, a space and a value.
+    geocodes: Vec<String>,
     shapes: Vec<Shape>,
 }
 
 impl Info {
     pub(crate) fn describe_areas(&self) -> String {
         Vec::from_iter(self.areas.iter().map(|area| area.description.as_str())).join("; ")
+    }
+
+    /// Names the areas that the geometry omits because they have no shape. The text is empty only if there are none.
+    fn describe_unlocated_areas(&self) -> String {
+        let describe_area = |area: &Area| match (area.description.as_str(), area.geocodes.join(", ").as_str()) {
+            ("", "") => "unnamed area".to_owned(),
+            (text, "") | ("", text) => text.to_owned(),
+            (description, geocodes) => format!("{description} ({geocodes})"),
+        };
+        Vec::from_iter(self.areas.iter().filter(|area| area.shapes.is_empty()).map(describe_area)).join("; ")
     }
 }
 
@@ -118,7 +130,7 @@ impl Alert {
         }))
     }
 
-    /// The properties have the names of the CAP elements, and omit empty ones.
+    /// Empty properties are omitted. All but `unlocated_areas` have the names of the CAP elements.
     pub(crate) fn into_features(self) -> Vec<Feature> {
         let alert_properties = [
             ("identifier", self.id.identifier),
@@ -137,7 +149,7 @@ impl Alert {
             return vec![create_feature(None, vec![("note", self.note)])];
         }
         let convert_info = |info: Info| {
-            let area_description = info.describe_areas();
+            let (area_description, unlocated_areas) = (info.describe_areas(), info.describe_unlocated_areas());
             let properties = vec![
                 ("language", info.language),
                 ("event", info.event),
@@ -149,6 +161,7 @@ impl Alert {
                 ("description", info.description),
                 ("instruction", info.instruction),
                 ("areaDesc", area_description),
+                ("unlocated_areas", unlocated_areas),
             ];
             let shapes = info.areas.into_iter().flat_map(|area| area.shapes);
             let mut geometries: Vec<_> = shapes.map(|shape| shape.geometry).collect();
@@ -189,7 +202,13 @@ fn parse_area(node: Node<'_, '_>) -> Result<Area, String> {
     let iter_shapes = |name| iter_children(node, name).filter(|child| !is_empty(*child));
     let polygons = iter_shapes("polygon").map(|child| parse_text(child, parse_polygon));
     let circles = iter_shapes("circle").map(|child| parse_text(child, parse_circle));
-    Ok(Area { description: read_child(node, "areaDesc"), shapes: polygons.chain(circles).collect::<Result<_, _>>()? })
+    let format_geocode = |child| format!("{} {}", read_child(child, "valueName"), read_child(child, "value"));
+    let geocodes = iter_children(node, "geocode").filter(|child| !is_empty(*child)).map(format_geocode).collect();
+    Ok(Area {
+        description: read_child(node, "areaDesc"),
+        geocodes,
+        shapes: polygons.chain(circles).collect::<Result<_, _>>()?,
+    })
 }
 
 fn parse_references(text: &str) -> Result<Vec<AlertId>, String> {

@@ -6,14 +6,14 @@ const SEVERITIES = ["Minor", "Moderate", "Severe", "Extreme"];
 const URGENCIES = ["Future", "Expected", "Immediate"];
 
 /**
- * Returns the blocks with the gravest first. Of those with equal shapes and ratings, the ones that are not in the
+ * Returns the blocks with the gravest first. Of those with equal areas and ratings, the ones that are not in the
  * reader's best language are returned separately.
  * @param {Feature[]} features
  */
 export function sortAlertBlocks(features) {
   const blocks = features.map((feature) => {
-    const { severity, urgency, certainty, language } = feature.properties ?? {};
-    const key = JSON.stringify([severity, urgency, certainty, feature.geometry]);
+    const { severity, urgency, certainty, language, unlocated_areas } = feature.properties ?? {};
+    const key = JSON.stringify([severity, urgency, certainty, feature.geometry, unlocated_areas]);
     return { feature, key, language: String(language ?? "en-US").toLowerCase() };
   });
   /** @type {Map<string, string>} */

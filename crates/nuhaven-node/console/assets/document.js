@@ -71,7 +71,11 @@ function renderFeatures({ features }, mediaType) {
 function renderAlertInfo({ properties }) {
   const { status, msgType, headline, event, note, identifier, severity, urgency, certainty, ...details } =
     /** @type {Record<string, string>} */ (properties);
-  const labels = [status !== "Actual" && `${status}: not an actual alert`, msgType !== "Alert" && `CAP ${msgType}`];
+  const labels = [
+    status !== "Actual" && `${status}: not an actual alert`,
+    details.scope !== "Public" && `Not a public alert: ${details.scope}`,
+    msgType !== "Alert" && `CAP ${msgType}`,
+  ];
   const ratings = Object.entries({ Severity: severity, urgency, certainty }).filter(([, value]) => value);
   return [
     createElement(

@@ -72,14 +72,17 @@ export function renderEntryContent(entry, features, area) {
  * @param {Box} [area]
  */
 function renderAlert(features, area) {
-  const { status, msgType } = features[0]?.properties ?? {};
+  const { status, msgType, scope } = features[0]?.properties ?? {};
   if (msgType === undefined) return renderText("Open this update to read it: it is not a valid alert.", "warning");
   const { originals, translations } = sortAlertBlocks(features);
-  const isLocal = (/** @type {Feature} */ { geometry }) =>
-    !area || !geometry || touchesBox(collectShapes([geometry]), area);
+  // An area without a shape may be anywhere.
+  const isLocal = (/** @type {Feature} */ { geometry, properties }) =>
+    !area || !geometry || properties?.unlocated_areas !== undefined || touchesBox(collectShapes([geometry]), area);
   const [local, distant] = [originals.filter(isLocal), originals.filter((feature) => !isLocal(feature))];
+  const labels = [status !== "Actual" && "Not an actual alert", scope !== "Public" && `Not a public alert: ${scope}`];
+  const badges = labels.flatMap((label) => (label ? createBadge(label, "warning") : []));
   return [
-    ...(status === "Actual" ? [] : [createElement("div", {}, createBadge("Not an actual alert", "warning"))]),
+    ...(badges.length > 0 ? [createElement("div", { className: "row" }, ...badges)] : []),
     ...(local.length > 0
       ? [...renderBlocks(local), ...renderCollapsed("for other areas", distant)]
       : [...renderText("Its shapes lie outside the selected area.", "muted"), ...renderBlocks(distant)]),

@@ -62,6 +62,47 @@ testPage("shows the blocks of an alert that apply to the selected area, the grav
   await checkLayout(page, "state-alert-blocks");
 });
 
+/** @param {string} value */
+function formatGeocode(value) {
+  return `<geocode><valueName>postcode</valueName><value>${value}</value></geocode>`;
+}
+
+testPage("shows a block wherever one of its areas without a shape may be", async (page) => {
+  const shapes = `${YELLOW_ROCK.shapes}</area><area><areaDesc>Penrith</areaDesc>${formatGeocode("2750")}`;
+  const blocks = [
+    { ...SMOKE, ...PENRITH },
+    { ...EVACUATION, ...YELLOW_ROCK, shapes },
+  ];
+  await localNode.publishUpdate("subject=geocode", createAlert("geocode", blocks), CAP_TYPE);
+  const row = await openState(page, "subject=geocode&near=-33.75,150.69,500");
+  assert.deepEqual(await row.locator(".headline:visible").allTextContents(), ["EVACUATE", "Smoke"]);
+});
+
+testPage("takes blocks without shapes for translations only if their names and geocodes are equal", async (page) => {
+  const blocks = [
+    { language: "en-CA", headline: "Shelter", area: "Ottawa", shapes: formatGeocode("K1A") },
+    { language: "fr-CA", headline: "Abri", area: "Ottawa", shapes: formatGeocode("K1A") },
+    { language: "fr-CA", headline: "Other geocode", area: "Ottawa", shapes: formatGeocode("K2P") },
+    { language: "fr-CA", headline: "Other name", area: "Gatineau", shapes: formatGeocode("K1A") },
+  ];
+  await localNode.publishUpdate("subject=named-areas", createAlert("named-areas", blocks), CAP_TYPE);
+  const row = await openState(page, "subject=named-areas&near=45.48,-75.7,500");
+  const headlines = await row.locator(".headline:visible").allTextContents();
+  assert.deepEqual(headlines, ["Shelter", "Other geocode", "Other name"]);
+});
+
+testPage("marks an alert that is not public, in the history and in the state", async (page) => {
+  const alert = createAlert("private", [{ ...EVACUATION, ...PENRITH }]);
+  const privateAlert = alert.replace("Public</scope>", "Private</scope><addresses>police</addresses>");
+  const id = await localNode.publishUpdate("subject=scope/private", privateAlert, CAP_TYPE);
+  await page.locator(`#message-${id} .badge`, { hasText: "Not a public alert: Private" }).waitFor();
+  await localNode.publishUpdate("subject=scope/public", alert.replace("private", "public"), CAP_TYPE);
+  const rows = await openState(page, "subject=scope/*");
+  const labels = await rows.locator(".entry-content .badge").allTextContents();
+  assert.deepEqual([await rows.count(), labels], [2, ["Not a public alert: Private"]]);
+  await checkLayout(page, "state-private-alert");
+});
+
 testPage("removes a block that expires before its alert", async (page) => {
   const row = await openState(page, "subject=partly-expired");
   const expires = new Date(Date.now() + 5000).toISOString().replace(/\..*/, "-00:00");
