@@ -15,9 +15,10 @@ pub fn compute_step(edge: &[Position]) -> f64 {
     edge[1][0] - edge[0][0] + 360.0 * f64::from(count_crossings(edge))
 }
 
-/// Returns whether an edge of `ring` runs along the antimeridian, which shows that its author has cut it there.
-pub fn is_cut(ring: &[Position]) -> bool {
-    ring.windows(2).any(|edge| edge[0][0].abs() >= 180.0 && edge[0][0] == edge[1][0] && edge[0][1] != edge[1][1])
+/// Returns whether `ring` runs along both sides of the antimeridian, which shows that its author has cut it there.
+fn is_cut(ring: &[Position]) -> bool {
+    let is_meridional = |edge: &&[Position]| edge[0][0] == edge[1][0] && edge[0][1] != edge[1][1];
+    [-1.0, 1.0].iter().all(|sign| ring.windows(2).filter(is_meridional).any(|edge| edge[0][0] * sign >= 180.0))
 }
 
 /// Returns the latitude of the nearer pole if `ring` circles the Earth and is not cut.

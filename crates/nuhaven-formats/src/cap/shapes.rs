@@ -5,9 +5,7 @@ use nuhaven_proto::message::{BoundingBox, Circle};
 
 use crate::extent::{check_position, enclose_boxes, enclose_ring, wrap_longitude};
 use crate::map::check_ring;
-use crate::rings::{
-    compute_step, convert_bbox, count_crossings, create_polygons, cut_ring, find_enclosed_pole, is_cut,
-};
+use crate::rings::{compute_step, convert_bbox, count_crossings, create_polygons, cut_ring, find_enclosed_pole};
 
 const CIRCLE_EDGE_COUNT: u8 = 48;
 const EARTH_RADIUS_KILOMETERS: f64 = 6371.0088;
@@ -31,7 +29,7 @@ pub fn parse_polygon(text: &str) -> Result<Shape, String> {
     let may_be_band = long_edges.all(|edge| edge[0][1] == edge[1][1] || compute_step(edge) == 0.0);
     let width = ring.windows(2).map(|edge| compute_step(edge).abs()).sum::<f64>() / 2.0;
     let is_literal = match (ring.windows(2).map(count_crossings).sum::<i32>().abs(), pole) {
-        (0, _) => may_be_band && (is_cut(&ring) || width * MIN_SLIVER_RATIO < north - south),
+        (0, _) => may_be_band && width * MIN_SLIVER_RATIO < north - south,
         (1, Some(pole)) => may_be_band && ring.iter().any(|position| position[1] * pole < 0.0),
         _ => true,
     };

@@ -34,6 +34,8 @@ fn create_rectangle(west: f64, south: f64, east: f64, north: f64) -> Ring {
 #[test]
 fn box_encloses_every_reading_and_geometry_is_the_likely_one() {
     let create_cap = |latitude| Ring::from([0.0, 60.0, 120.0, 180.0, -120.0, -60.0].map(|x| [x, latitude]));
+    let stepped_cap = [[180.0, 70.0], [180.0, 80.0], [-90.0, 80.0], [-90.0, 70.0], [45.0, 70.0]];
+    let cut_band = [[-180.0, 20.0], [0.0, 20.0], [180.0, 20.0], [180.0, 30.0], [-180.0, 30.0]];
     let comb = [[170, 0], [-170, 1], [-170, 2], [175, 2], [175, 3], [-170, 3], [-170, 4], [170, 5]];
     for (ring, expected_bbox, expected_areas) in [
         (create_rectangle(10.0, 50.0, 11.0, 51.0), [10.0, 50.0, 11.0, 51.0], vec![1.0]),
@@ -41,6 +43,11 @@ fn box_encloses_every_reading_and_geometry_is_the_likely_one() {
         (create_rectangle(-179.5, -80.0, 179.5, 80.0), [-180.0, -80.0, 180.0, 80.0], vec![359.0 * 160.0]),
         (create_rectangle(-180.0, 60.0, 180.0, 90.0), [-180.0, 60.0, 180.0, 90.0], vec![360.0 * 30.0]),
         (create_rectangle(178.0, -18.0, -177.0, -16.0), [-180.0, -18.0, 180.0, -16.0], vec![4.0, 6.0]),
+        // An edge on the antimeridian may have either sign.
+        (create_rectangle(180.0, -19.0, -178.0, -16.0), [-180.0, -19.0, 180.0, -16.0], vec![6.0]),
+        (create_rectangle(177.0, -19.0, -180.0, -16.0), [-180.0, -19.0, 180.0, -16.0], vec![9.0]),
+        (stepped_cap.into(), [-180.0, 70.0, 180.0, 90.0], vec![270.0 * 20.0 + 90.0 * 10.0]),
+        (cut_band.into(), [-180.0, 20.0, 180.0, 30.0], vec![360.0 * 10.0]),
         (create_cap(70.0), [-180.0, 70.0, 180.0, 90.0], vec![360.0 * 20.0]),
         (create_cap(-60.0), [-180.0, -90.0, 180.0, -60.0], vec![360.0 * 30.0]),
         ([-180.0, -60.0, 60.0, 180.0].map(|x| [x, 70.0]).into(), [-180.0, 70.0, 180.0, 90.0], vec![360.0 * 20.0]),
