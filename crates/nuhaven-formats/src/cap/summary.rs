@@ -26,8 +26,8 @@ pub struct AlertSummary {
     pub status: Box<str>,
     /// The references of an `Update` or a `Cancel`.
     pub revised_names: Box<[AlertName]>,
-    /// The latest of `sent` and the times in those references.
-    revised_until: Timestamp,
+    /// The `<sent>` in each of those references.
+    revised_times: Box<[Timestamp]>,
 }
 
 impl Alert {
@@ -43,7 +43,7 @@ impl AlertSummary {
             sent: id.sent,
             status: status.into(),
             revised_names: revised.iter().map(AlertId::compute_name).collect(),
-            revised_until: revised.iter().map(|reference| reference.sent).fold(id.sent, Ord::max),
+            revised_times: revised.iter().map(|reference| reference.sent).collect(),
         }
     }
 
@@ -64,11 +64,23 @@ impl AlertSummary {
         (self.name, self.sent, &self.status) == (other.name, other.sent, &other.status)
     }
 
-    /// Returns whether this revision ends `other`, whose name must be in `revised_names`.
+    /// Yields the name and the time in each reference of a revision.
+    pub fn iter_revised(&self) -> impl Iterator<Item = (AlertName, Timestamp)> {
+        self.revised_names.iter().copied().zip(self.revised_times.iter().copied())
+    }
+
+    /// Returns the latest `<sent>` of the alerts that this one's reference to `name` and `sent` designates.
     ///
-    /// CAP forbids the reuse of an identifier, but some senders do it. An alert that was sent later is then a new one.
-    pub fn ends_referenced(&self, other: &Self) -> bool {
-        self.status == other.status && other.sent <= self.revised_until && !self.is_same(other)
+    /// CAP forbids the reuse of an identifier, but some senders do it, so an alert after `sent` is another one. Others
+    /// write a wrong time, so a reference always designates the first use of its name, which is no later than
+    /// `first_use`. An alert that repeats the name of its reference continues every earlier one with that name.
+    pub fn resolve_reference(&self, name: AlertName, sent: Timestamp, first_use: Option<Timestamp>) -> Timestamp {
+        sent.max(first_use.filter(|_| name != self.name).map_or(self.sent, |time| time.min(self.sent)))
+    }
+
+    /// Returns whether this revision ends `other` if one of its references designates that.
+    pub fn can_end(&self, other: &Self) -> bool {
+        self.status == other.status && !self.is_same(other)
     }
 }
 

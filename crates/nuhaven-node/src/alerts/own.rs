@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jiff::Timestamp;
 use nuhaven_formats::cap::{AlertName, AlertSummary};
 use nuhaven_proto::engine::PublishRequest;
 use nuhaven_proto::message::{Attributes, Header, OutboxId};
@@ -95,6 +96,12 @@ impl OwnAlerts {
     /// Yields the revisions that reference an alert, newest first.
     pub fn iter_revisions(&self, name: AlertName) -> impl Iterator<Item = (Order, &OwnUpdate)> {
         self.iter_matches(&self.by_revised_name, name)
+    }
+
+    /// Returns the earliest `<sent>` of the alerts that have or revise `name`.
+    pub fn find_first_use(&self, name: AlertName) -> Option<Timestamp> {
+        let updates = self.iter_by_name(name).chain(self.iter_revisions(name));
+        updates.filter_map(|(_, update)| Some(update.alert.as_ref()?.sent)).min()
     }
 
     /// Yields the unsaved updates of `subject`, newest first, and then its entry if that is an alert.

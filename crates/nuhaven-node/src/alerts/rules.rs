@@ -1,5 +1,6 @@
 //! The subject, the attributes and the links of an alert, and the entries that it ends. See `docs/formats.md`.
 
+use jiff::Timestamp;
 use nuhaven_formats::cap::{Alert, AlertName, AlertSummary};
 use nuhaven_formats::enclose_boxes;
 use nuhaven_proto::engine::{Engine, Link, PublishError, PublishRequest, UpdateState};
@@ -20,6 +21,7 @@ pub struct StatedFields {
 
 pub struct Reference {
     pub name: AlertName,
+    sent: Timestamp,
     identifier: Box<str>,
     /// To another member's copy.
     pub other_link: Option<Link>,
@@ -128,6 +130,7 @@ impl Derivation {
     pub fn new(alert: &Alert, stated: StatedFields, is_recent: bool) -> Self {
         let references = alert.references.iter().map(|id| Reference {
             name: id.compute_name(),
+            sent: id.sent,
             identifier: id.identifier[..id.identifier.floor_char_boundary(MAX_QUOTED_SIZE)].into(),
             other_link: None,
         });
@@ -144,8 +147,9 @@ impl Derivation {
     /// Lists the own alerts that this one revises, oldest reference first.
     fn list_revised<'a>(&self, view: &mut View<'a, '_>) -> Result<Vec<OwnCopy<'a>>, PublishError> {
         let mut copies = Vec::new();
-        for &name in &self.alert.revised_names {
-            copies.extend(view.list_copies(name, |other| self.alert.ends_referenced(other))?);
+        for (name, sent) in self.alert.iter_revised() {
+            let max_sent = self.alert.resolve_reference(name, sent, view.own.find_first_use(name));
+            copies.extend(view.list_copies(name, |other| other.sent <= max_sent && self.alert.can_end(other))?);
         }
         Ok(copies)
     }
@@ -168,8 +172,13 @@ impl Derivation {
         let earlier_copies = view.list_copies(self.alert.name, |other| self.alert.is_same(other))?;
         let replaced = earlier_copies.iter().chain(&revised).find(|copy| copy.is_entry);
 
+        let first_use = view.own.find_first_use(self.alert.name);
         let ends_this = |(_, revision): &(Order, &OwnUpdate)| {
-            revision.alert.as_ref().is_some_and(|revision| revision.ends_referenced(&self.alert))
+            revision.alert.as_ref().filter(|revision| revision.can_end(&self.alert)).is_some_and(|revision| {
+                revision.iter_revised().any(|(name, sent)| {
+                    name == self.alert.name && self.alert.sent <= revision.resolve_reference(name, sent, first_use)
+                })
+            })
         };
         let mut is_superseded = view.find_first(view.own.iter_revisions(self.alert.name).filter(ends_this))?.is_some();
         if let Some(own_subject) = values.subject.filter(|_| !self.stated.subject) {
@@ -233,8 +242,10 @@ impl Derivation {
         links: &mut Vec<Link>,
     ) -> Result<Option<String>, PublishError> {
         let (mut found, mut missing) = (Vec::new(), Vec::new());
-        for Reference { name, identifier, other_link } in self.references.iter().rev() {
-            let own_copy = view.list_copies(*name, |other| !self.alert.is_same(other))?.first().copied();
+        for Reference { name, sent, identifier, other_link } in self.references.iter().rev() {
+            let max_sent = self.alert.resolve_reference(*name, *sent, view.own.find_first_use(*name));
+            let is_cited = |other: &AlertSummary| other.sent <= max_sent && !self.alert.is_same(other);
+            let own_copy = view.list_copies(*name, is_cited)?.first().copied();
             found.extend(own_copy.map_or(*other_link, |copy| copy.link));
             missing.extend((own_copy.is_none() && other_link.is_none()).then_some(identifier));
         }

@@ -157,6 +157,40 @@ fn reused_identifier_with_a_later_time_is_a_new_alert() {
     assert_eq!(list_subjects(node), [SUBJECT]);
 }
 
+/// The references keep their time.
+fn set_sent_year(alert: &str, year: u16) -> String {
+    alert.replace("<sent>2020", &format!("<sent>{year}"))
+}
+
+#[test]
+fn revision_ends_no_later_alert_that_has_reused_the_identifier() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    let (first, _) = publish_alert(node, ALERT, "");
+    let (update, _) = publish_alert(node, &create_revision("flood-2", "Update", &["flood-1"]), "");
+    publish_alert(node, &set_sent_year(ALERT, 2021), "");
+    let cancellation = set_sent_year(&create_revision("flood-3", "Cancel", &["flood-1", "flood-2"]), 2023);
+    let (record, warnings) = publish_alert(node, &cancellation, "");
+    assert_eq!((record.links, warnings), (vec![update.id, first.id], vec![]));
+    assert_eq!(list_subjects(node), [format!("{SUBJECT},2021-01-08T05:00:00Z")]);
+    let (delayed, warnings) = publish_alert(node, &set_sent_year(ALERT, 2022), "");
+    assert_eq!((delayed.attributes.subject.as_deref(), warnings), (Some(SUBJECT), vec![]));
+}
+
+#[test]
+fn reference_with_an_earlier_time_ends_an_alert_whose_identifier_is_unique_or_its_own() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    publish_alert(node, &set_sent_year(ALERT, 2021), "subject=river");
+    for (identifier, message_type, year, expected) in [("flood-1", "Update", 2022, 1), ("flood-1", "Cancel", 2023, 0)] {
+        let revision = set_sent_year(&create_revision(identifier, message_type, &["flood-1"]), year);
+        assert_eq!((publish_alert(node, &revision, "").1, list_subjects(node).len()), (vec![], expected));
+    }
+    publish_alert(node, &set_sent_year(&ALERT.replace("flood-1", "storm-1"), 2021), "");
+    publish_alert(node, &set_sent_year(&create_revision("storm-2", "Cancel", &["storm-1"]), 2022), "");
+    assert!(list_subjects(node).is_empty());
+}
+
 #[test]
 fn concurrent_siblings_are_all_current() {
     let network = Network::start(2, |_| {});
