@@ -12,6 +12,9 @@ const GEOGRAPHIC_CRS_CODES: [&str; 9] = ["CRS84", "CRS84h", "CRS83", "4326", "49
 const MAX_OBJECT_COUNT: usize = 65_536;
 const CRS_ADVICE: &str = "export the map in WGS 84 (EPSG:4326), with the longitude first";
 
+/// Returns the box of a ring.
+type RingEncloser = fn(&[Position]) -> Option<BoundingBox>;
+
 #[derive(Debug, PartialEq)]
 pub struct Map {
     pub(crate) features: Vec<Feature>,
@@ -46,7 +49,8 @@ impl Map {
         for (index, feature) in features.iter().enumerate() {
             check_crs(&feature.foreign_members)?;
             let box_count = boxes.len();
-            let result = feature.geometry.as_ref().map_or(Ok(()), |geometry| add_geometry(geometry, &mut boxes));
+            let result =
+                feature.geometry.as_ref().map_or(Ok(()), |geometry| add_geometry(geometry, enclose_ring, &mut boxes));
             result.map_err(|cause| format!("feature {}: {cause}", index + 1))?;
             is_located &= boxes.len() > box_count;
         }
@@ -56,6 +60,14 @@ impl Map {
 
     pub(crate) fn derive_attributes(&self) -> DerivedAttributes {
         DerivedAttributes { subject: self.subject.clone(), bbox: self.bbox, ..DerivedAttributes::default() }
+    }
+
+    /// Returns the box that release 0.9.0 derived, which ignores unlocated features and enclosed poles.
+    pub fn derive_legacy_bbox(&self) -> Option<BoundingBox> {
+        let mut boxes = Vec::new();
+        let mut geometries = self.features.iter().filter_map(|feature| feature.geometry.as_ref());
+        geometries.try_for_each(|geometry| add_geometry(geometry, enclose_path, &mut boxes)).ok()?;
+        enclose_boxes(&boxes)
     }
 }
 
@@ -80,24 +92,26 @@ fn check_crs(members: &Option<JsonObject>) -> Result<(), String> {
 /// Returns the box of a valid `geometry`.
 pub(crate) fn enclose_geometry(geometry: &Geometry) -> Option<BoundingBox> {
     let mut boxes = Vec::new();
-    add_geometry(geometry, &mut boxes).ok()?;
+    add_geometry(geometry, enclose_ring, &mut boxes).ok()?;
     enclose_boxes(&boxes)
 }
 
 /// Validates `geometry`, and adds the box of each of its parts to `boxes`.
-fn add_geometry(geometry: &Geometry, boxes: &mut Vec<BoundingBox>) -> Result<(), String> {
+fn add_geometry(geometry: &Geometry, encloser: RingEncloser, boxes: &mut Vec<BoundingBox>) -> Result<(), String> {
     check_crs(&geometry.foreign_members)?;
     match &geometry.value {
         GeometryValue::Point { coordinates } => add_path(std::slice::from_ref(coordinates), boxes),
         GeometryValue::MultiPoint { coordinates } => coordinates.chunks(1).try_for_each(|path| add_path(path, boxes)),
         GeometryValue::LineString { coordinates } => add_line(coordinates, boxes),
         GeometryValue::MultiLineString { coordinates } => coordinates.iter().try_for_each(|line| add_line(line, boxes)),
-        GeometryValue::Polygon { coordinates } => coordinates.iter().try_for_each(|ring| add_ring(ring, boxes)),
+        GeometryValue::Polygon { coordinates } => {
+            coordinates.iter().try_for_each(|ring| add_ring(ring, encloser, boxes))
+        }
         GeometryValue::MultiPolygon { coordinates } => {
-            coordinates.iter().flatten().try_for_each(|ring| add_ring(ring, boxes))
+            coordinates.iter().flatten().try_for_each(|ring| add_ring(ring, encloser, boxes))
         }
         GeometryValue::GeometryCollection { geometries } => {
-            geometries.iter().try_for_each(|geometry| add_geometry(geometry, boxes))
+            geometries.iter().try_for_each(|geometry| add_geometry(geometry, encloser, boxes))
         }
     }
 }
@@ -109,9 +123,9 @@ fn add_line(positions: &[Position], boxes: &mut Vec<BoundingBox>) -> Result<(), 
     add_path(positions, boxes)
 }
 
-fn add_ring(positions: &[Position], boxes: &mut Vec<BoundingBox>) -> Result<(), String> {
+fn add_ring(positions: &[Position], encloser: RingEncloser, boxes: &mut Vec<BoundingBox>) -> Result<(), String> {
     check_positions(positions)?;
-    boxes.extend(enclose_ring(positions));
+    boxes.extend(encloser(positions));
     check_ring(positions)
 }
 

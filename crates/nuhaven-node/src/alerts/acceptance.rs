@@ -62,7 +62,10 @@ impl TrackedUpdate {
         let repeated = find_repeated_request(engine, now, request, derivation.first_attempt.as_ref());
         // A retry of a revision needs the entries too, because it adds the missing cancellations.
         let is_answered = matches!(repeated, Ok(Some(_))) && derivation.alert.revised_names.is_empty();
-        if derivation.needs_history() && !is_answered && !self.alerts.is_own_complete() {
+        let may_be_retry = matches!(repeated, Err(PublishError::KeyReused(_)))
+            && !derivation.is_first_attempt_known
+            && derivation.first_attempt.is_none();
+        if may_be_retry || (derivation.needs_history() && !is_answered && !self.alerts.is_own_complete()) {
             return Err(engine.get_send_error().unwrap_or(PublishError::Recovering));
         }
         let plan = match repeated? {

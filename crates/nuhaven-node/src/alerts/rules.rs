@@ -34,6 +34,8 @@ pub struct Derivation {
     pub references: Vec<Reference>,
     /// The request with what an earlier use of its key has derived. A release up to 0.9.0 hashed that into the digest.
     pub first_attempt: Option<PublishRequest>,
+    /// Whether the index was complete when `first_attempt` was looked up.
+    pub is_first_attempt_known: bool,
     stated: StatedFields,
     /// See [`Alert::derive_dated_subject`].
     dated_subject: Option<String>,
@@ -135,7 +137,15 @@ impl Derivation {
             other_link: None,
         });
         let (references, dated_subject) = (references.collect(), alert.derive_dated_subject());
-        Self { alert: alert.summarize(), references, first_attempt: None, stated, dated_subject, is_recent }
+        Self {
+            alert: alert.summarize(),
+            references,
+            first_attempt: None,
+            is_first_attempt_known: false,
+            stated,
+            dated_subject,
+            is_recent,
+        }
     }
 
     /// Returns whether the result can depend on what an earlier process of this member has published.

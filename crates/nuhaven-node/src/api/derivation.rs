@@ -27,6 +27,9 @@ pub struct ParsedPayload {
     /// It replaces a generic one.
     pub content_type: Option<String>,
     pub attributes: DerivedAttributes,
+    /// What release 0.9.0 derived under the stated type, if that differs. For a stated CAP type it depended on the
+    /// history; see [`read_first_attempt`].
+    pub legacy_attributes: Option<DerivedAttributes>,
     /// Without its `<info>` elements.
     pub alert: Option<Alert>,
     pub warnings: Vec<String>,
@@ -39,11 +42,21 @@ pub async fn parse_payload(api: &Api, source: Source) -> ApiResult<ParsedPayload
         detect::check_empty_xml(&content, &source.content_type)?;
         let specific_type = detect::find_specific_type(&content, &source.content_type);
         let content_type = specific_type.as_ref().unwrap_or(&source.content_type);
+        let mut legacy_attributes = specific_type.as_ref().map(|_| DerivedAttributes::default());
         let Some(document) = Document::parse(&content, content_type).map_err(|error| error.to_string())? else {
             let warnings = Vec::from_iter(detect::describe_uninterpreted(&content, content_type));
-            return Ok(ParsedPayload { content_type: specific_type, warnings, ..ParsedPayload::default() });
+            return Ok(ParsedPayload {
+                content_type: specific_type,
+                legacy_attributes,
+                warnings,
+                ..ParsedPayload::default()
+            });
         };
         let (attributes, mut warnings) = (document.derive_attributes(), Vec::new());
+        if let (Document::Map(map), None) = (&document, &specific_type) {
+            let legacy = DerivedAttributes { bbox: map.derive_legacy_bbox(), ..attributes.clone() };
+            legacy_attributes = (legacy != attributes).then_some(legacy);
+        }
         if content.len() > source.payload.len() * MAX_EXPANSION_FACTOR {
             warnings.push(format!(
                 "the payload expands by more than max_expansion_factor {MAX_EXPANSION_FACTOR}, so the feeds may show \
@@ -55,7 +68,7 @@ pub async fn parse_payload(api: &Api, source: Source) -> ApiResult<ParsedPayload
         if let Some(Alert { scope, .. }) = alert.as_ref().filter(|alert| alert.scope != "Public") {
             warnings.push(format!("the alert's <scope> is {scope}, but every member receives it"));
         }
-        Ok::<_, String>(ParsedPayload { content_type: specific_type, attributes, alert, warnings })
+        Ok::<_, String>(ParsedPayload { content_type: specific_type, attributes, legacy_attributes, alert, warnings })
     });
     parsed.await.map_err(|cause| ApiError::new(422, "invalid_payload", cause))
 }
@@ -87,6 +100,7 @@ pub async fn prepare_alert(
         wait_for_fence(api).await?;
         _ = timeout(OWN_INDEX_TIMEOUT, api.alerts.wait_until_own_complete()).await;
     }
+    derivation.is_first_attempt_known = api.alerts.is_own_complete();
     if let Some(outbox_id) = api.alerts.find_first_attempt(derivation.alert.name, request) {
         derivation.first_attempt = read_first_attempt(api, outbox_id, stated, request).await?;
     }

@@ -137,25 +137,35 @@ impl UpdateInput {
         }
         let stated_hash = parsed.alert.is_some().then(|| parameters.compute_stated_hash(&link_ids)).transpose()?;
         let stated = parameters.get_stated_fields();
+        // Release 0.9.0 has refused a request whose attributes it could not encode.
+        let legacy_attributes = parsed.legacy_attributes.filter(|_| key.is_some()).and_then(|defaults| {
+            let mut parameters = parameters.clone();
+            parameters.add_defaults(defaults);
+            parameters.encode().ok()
+        });
         parameters.add_defaults(parsed.attributes);
         let attributes = parameters.encode()?;
         let request = PublishRequest {
             key_hash,
             bare_key_hash: key.map(KeyHash::from_key),
             links: resolve_links(api, link_ids).await?,
-            content_type: parsed.content_type.unwrap_or(content_type),
+            content_type: parsed.content_type.unwrap_or_else(|| content_type.clone()),
             attributes,
             payload,
             first_attempt_micros,
             may_queue,
             stated_hash,
         };
+        let legacy_request = legacy_attributes.map(|attributes| {
+            Box::new(PublishRequest { content_type, attributes, stated_hash: None, ..request.clone() })
+        });
         let tracked = match parsed.alert {
             Some(alert) => Some(prepare_alert(api, &alert, stated, &request, start).await?),
             None => track_request(api, &request).await,
         };
         let tracked = tracked.map(Arc::new);
-        Ok((Submission { request, tracked: tracked.clone() }, ReceiptBuilder { tracked, warnings: parsed.warnings }))
+        let submission = Submission { request, legacy_request, tracked: tracked.clone() };
+        Ok((submission, ReceiptBuilder { tracked, warnings: parsed.warnings }))
     }
 }
 

@@ -40,13 +40,15 @@ pub enum PublishOutcome {
 
 pub struct Submission {
     pub request: PublishRequest,
+    /// What release 0.9.0 derived from the same HTTP request, if that differs. It only finds an earlier attempt.
+    pub(crate) legacy_request: Option<Box<PublishRequest>>,
     /// Present if the index of this member's alerts must complete the request, or learn of it.
     pub(crate) tracked: Option<Arc<TrackedUpdate>>,
 }
 
 impl From<PublishRequest> for Submission {
     fn from(request: PublishRequest) -> Self {
-        Self { request, tracked: None }
+        Self { request, legacy_request: None, tracked: None }
     }
 }
 
@@ -64,8 +66,15 @@ impl Sender for Engine {
     fn publish(
         &mut self,
         now: Now,
-        Submission { request, tracked }: &Submission,
+        Submission { request, legacy_request, tracked }: &Submission,
     ) -> Result<UpdateStatus, PublishError> {
+        if let Some(legacy_request) = legacy_request.as_deref() {
+            match self.is_repeated(now, legacy_request.clone()) {
+                Ok(true) => return Engine::publish(self, now, legacy_request.clone()),
+                Ok(false) | Err(PublishError::KeyReused(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         match tracked {
             Some(tracked) => tracked.publish(self, now, request),
             None => Engine::publish(self, now, request.clone()),

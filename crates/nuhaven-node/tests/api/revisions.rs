@@ -1,7 +1,7 @@
 //! The cases of CAP revisions that the model lacks: the outbox, pruning, reused identifiers and older releases.
 
 use nuhaven_client::types::{Delivery, Priority, Receipt};
-use nuhaven_formats::CAP_MEDIA_TYPE;
+use nuhaven_formats::{CAP_MEDIA_TYPE, GEOJSON_MEDIA_TYPE};
 use reqwest::blocking::RequestBuilder;
 
 use crate::current_state::{publish_update, set_minimal_age, stop_and_extend_retention, wait_until_pruned};
@@ -48,6 +48,53 @@ fn chain_of_release_0_9_0_is_retried_and_ended() {
         create_keyed_request(node, alert, key, "priority=routine").expect_problem(422, "key_reused");
     }
     assert!(list_subjects(node).is_empty());
+}
+
+#[test]
+fn retry_matches_a_document_for_which_release_0_9_0_derived_other_attributes() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    publish_alert(node, ALERT, "");
+    let point = r#"{"type":"Feature","properties":{},"geometry":{"type":"Point","coordinates":[10,50]}}"#;
+    let unlocated = r#"{"type":"Feature","properties":{},"geometry":null}"#;
+    let collection = format!(r#"{{"type":"FeatureCollection","features":[{point},{unlocated}]}}"#);
+    let polar = r#"{"type":"Polygon","coordinates":[[[0,70],[120,75],[-120,70],[0,70]]]}"#;
+    for (index, (payload, content_type, derived_query)) in [
+        (&*create_revision("flood-2", "Update", &["flood-1"]), "application/xml", ""),
+        (point, "text/plain", ""),
+        (&collection, GEOJSON_MEDIA_TYPE, "bbox=10,50,10,50"),
+        (polar, GEOJSON_MEDIA_TYPE, "bbox=-180,70,180,75"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let create_post = |query: &str| {
+            let request = node.post(&format!("/v1/messages?timeout_ms=50000&{query}")).header("idempotency-key", index);
+            request.header("content-type", content_type).body(payload.to_owned())
+        };
+        let receipt: Receipt = create_post(derived_query).expect_json(201);
+        assert_eq!(create_post("derive=true").expect_json::<Receipt>(201), receipt);
+        create_post("derive=true&priority=important").expect_problem(422, "key_reused");
+    }
+    assert_eq!(list_subjects(node), [SUBJECT]);
+}
+
+#[test]
+fn retry_of_an_alert_of_release_0_9_0_is_not_refused_before_the_index_is_complete() {
+    let mut network = Network::start(2, |_| {});
+    // The box of the sample differs from the stated one, as that of a polar alert does between the releases.
+    let alert = ALERT.replace("47.3,", "47.2,");
+    let receipt = publish_as_0_9_0(&network.nodes[0], &alert, "a", "expires=2120-01-09T05:00:00Z");
+    network.nodes[0].stop();
+    network.nodes[0].start();
+    wait_until("the answer to the retry", || {
+        let query = format!("subject={SUBJECT}");
+        let response = create_keyed_request(&network.nodes[0], &alert, "a", &query).send().unwrap();
+        response.status() != 503 && {
+            assert_eq!(response.json::<Receipt>().unwrap(), receipt);
+            true
+        }
+    });
 }
 
 #[test]
@@ -218,4 +265,14 @@ fn known_issue_alert_that_is_replayed_after_its_cancellation_is_pruned_stays_end
     network.start_stopped_nodes();
     publish_alert(&network.nodes[0], ALERT, "");
     assert!(list_subjects(&network.nodes[0]).is_empty(), "the cancelled alert is current again");
+}
+
+/// After a rollback, the retry of a revision of an unknown alert has that alert's subject.
+#[test]
+#[should_panic(expected = "key_reused")]
+fn known_issue_release_0_9_0_recognizes_the_retry_of_a_revision() {
+    let network = Network::start(2, |_| {});
+    let (node, update) = (&network.nodes[0], create_revision("flood-2", "Update", &["flood-1"]));
+    let receipt: Receipt = create_keyed_request(node, &update, "a", "timeout_ms=50000").expect_json(201);
+    assert_eq!(publish_as_0_9_0(node, &update, "a", "expires=2120-01-09T05:00:00Z").id, receipt.id);
 }
