@@ -35,4 +35,5 @@ If too few agree, the guess remains. An original below such a gap that is decide
 ## Checks
 
 The oracle lost limit 4, `Gap::may_contain`, which let a gap over carriers excuse every earlier update of its sender, and the exemption for a subscriber's gap over a carrier.
+Removing that for hostile senders too was wrong. One of the first 550 schedules had five carriers of a `lie-carrier` member that held no consecutive updates, so nobody named them. The totality rule keeps the old reading for Byzantine and stolen keys.
 `regressions/carrier_gaps.rs` has three tests, and the mutation check disables each of the two rules. The test of M77 now passes, and the four cases on real processes pass.

@@ -17,6 +17,8 @@ const TICK_MICROS: u64 = 10;
 pub const MAX_TIME: Duration = Duration::from_micros(u32::MAX as u64 * TICK_MICROS);
 const INDEX_BITS: u32 = 18;
 const INCARNATION_BITS: u32 = 32;
+/// Even incarnations from this one on hold carriers.
+const MIN_TERM: u32 = 1 << 31;
 
 #[derive(Debug, Default)]
 pub struct History {
@@ -26,6 +28,8 @@ pub struct History {
     pub subscribers: Vec<Subscriber>,
     /// The updates that may pass others. The promise check has the rules for their order.
     pub urgent_updates: HashSet<u32>,
+    /// By update. The `id` of each is that index.
+    pub subject_updates: HashMap<u32, crate::SubjectUpdate>,
     /// Violations that clients noticed directly, such as a wrong payload.
     pub violations: Violations,
     /// When the observation ended.
@@ -103,6 +107,23 @@ pub struct Log {
     pub pruned_gap_count: usize,
     /// When the node claimed to be current while the client was at the end of its log, in ascending order.
     pub current_intervals: Vec<Range<Duration>>,
+    pub state_answers: Vec<StateAnswer>,
+}
+
+/// A query of the whole current state with status 200, while the client was at the end of the log.
+#[derive(Clone, Debug, Default)]
+pub struct StateAnswer {
+    pub at: Duration,
+    /// The node's clock, which hides expired entries.
+    pub unix_micros: u64,
+    /// The correct time. An entry that has expired by it may be deleted, also at a node whose clock is behind.
+    pub correct_unix_micros: u64,
+    /// The lengths of [`Log::deliveries`] and [`Log::gaps`].
+    pub delivery_count: usize,
+    pub gap_count: usize,
+    pub roster_version: usize,
+    pub entry_ids: Vec<Id>,
+    pub incomplete_senders: Vec<usize>,
 }
 
 /// A publish request, or a lookup of its update in the outbox, with the response.
@@ -249,6 +270,10 @@ impl Seq {
 
     pub fn roster_version(self) -> usize {
         (self.0 >> (INCARNATION_BITS + INDEX_BITS)) as usize
+    }
+
+    pub(crate) fn is_carrier(self) -> bool {
+        self.incarnation() >= MIN_TERM && self.incarnation().is_multiple_of(2)
     }
 
     fn incarnation(self) -> u32 {

@@ -35,6 +35,7 @@ struct Fixture {
     /// The node, the messages and the outcome of each stream of one subscriber, from 30 s on.
     streams: Vec<(usize, Vec<usize>, StreamOutcome)>,
     urgent_update: Option<usize>,
+    subject_updates: std::collections::HashMap<u32, SubjectUpdate>,
     /// How many gaps of [`READER`] stand for what it had pruned before its client started.
     pruned_gap_count: usize,
     end_ms: u64,
@@ -86,6 +87,7 @@ impl Fixture {
             skipped_seq: None,
             streams: Vec::new(),
             urgent_update: None,
+            subject_updates: Default::default(),
             pruned_gap_count: 0,
             end_ms: 120_000,
         };
@@ -149,6 +151,7 @@ impl Fixture {
     fn build_history(&self) -> History {
         let mut history = History { nodes: self.nodes.clone(), end: to_time(self.end_ms), ..History::default() };
         history.nodes[READER].log.pruned_gap_count = self.pruned_gap_count;
+        history.subject_updates = self.subject_updates.clone();
         history.urgent_updates.extend(self.urgent_update.map(|update| update as u32));
         for (node, lines) in history.nodes.iter_mut().zip(&self.logs) {
             for (at, line) in lines.clone() {
@@ -551,6 +554,31 @@ fn node_that_claims_to_be_current_has_what_was_stable_five_seconds_earlier() {
         let interval = to_time(start_ms)..to_time(end_ms);
         fixture.assert_mutation(expected, |run| run.nodes[READER].log.record_current_interval(interval.clone()));
     }
+}
+
+#[test]
+fn state_is_the_fold_of_what_the_log_covers_or_names_the_sender() {
+    let mut fixture = Fixture::new();
+    fixture.add_gap();
+    let create_update = |update: usize, is_cancel, expires_micros| {
+        (update as u32, SubjectUpdate { id: update.to_string(), subject: "road".into(), is_cancel, expires_micros })
+    };
+    fixture.subject_updates = [create_update(FIRST, false, Some(10)), create_update(SECOND, true, None)].into();
+    let after_gap = StateAnswer { gap_count: 1, roster_version: 1, ..StateAnswer::default() };
+    let with_entry = StateAnswer { entry_ids: vec![fixture.messages[FIRST].id], ..after_gap.clone() };
+    let check_answer = |fixture: &Fixture, expected: &[Promise], answer: StateAnswer| {
+        fixture.assert_mutation(expected, |run| run.nodes[READER].log.state_answers.push(answer.clone()));
+    };
+    check_answer(&fixture, &[], with_entry.clone());
+    check_answer(&fixture, &[CurrentState], StateAnswer { delivery_count: 2, ..with_entry.clone() });
+    check_answer(&fixture, &[CurrentState], StateAnswer { unix_micros: 10, ..with_entry.clone() });
+    check_answer(&fixture, &[CurrentState], StateAnswer { entry_ids: vec![Id([9; 32])], ..after_gap.clone() });
+    fixture.subject_updates.remove(&(SECOND as u32));
+    check_answer(&fixture, &[CurrentState], after_gap.clone());
+    check_answer(&fixture, &[], StateAnswer { incomplete_senders: vec![0], ..after_gap.clone() });
+    check_answer(&fixture, &[], StateAnswer { correct_unix_micros: 10, ..after_gap });
+    fixture.revoke_members(60_000, &[0]);
+    check_answer(&fixture, &[CurrentState], StateAnswer { roster_version: 2, ..with_entry });
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub enum Promise {
     TotalityTime,
     /// A node that claims to be current has what was stable for longer than that limit.
     Freshness,
+    /// An answer has the latest updates in a prefix of each sender's, or names that sender as incomplete.
+    CurrentState,
     CausalOrder,
     Durability,
     /// No reader gets an id twice, and no update has two ids.

@@ -109,6 +109,7 @@ impl Node {
             }
             self.charge_cpu(time);
         }
+        self.run_state_service(time, environment);
         if let Some(process) = &mut self.process {
             process.disk.advance_lookups(time, &self.file_system);
             if !process.disk.finished_lookups.is_empty() {
@@ -167,10 +168,21 @@ impl Node {
         for result in process.disk.finished_lookups.drain(..) {
             protocol.engine().handle_lookup(now, result);
         }
+        for result in process.state_service.iter_mut().flat_map(|service| service.results.drain(..)) {
+            protocol.engine().handle_state_result(result);
+        }
         if let Some(client) = &mut self.client {
             let (engine, exchanges, violations) =
                 (protocol.engine(), &mut client.history.exchanges, &mut self.violations);
-            client.publisher.send_requests(&mut Call { environment, time, now, engine, exchanges, violations });
+            client.publisher.send_requests(&mut Call {
+                environment,
+                time,
+                now,
+                engine,
+                state: process.state_service.as_ref(),
+                exchanges,
+                violations,
+            });
         }
 
         protocol.poll_output(now, &process.endpoint, &mut state.output);
@@ -189,7 +201,15 @@ impl Node {
         if let Some(client) = &mut self.client {
             let (engine, exchanges, violations) =
                 (protocol.engine(), &mut client.history.exchanges, &mut self.violations);
-            client.publisher.read_responses(&mut Call { environment, time, now, engine, exchanges, violations });
+            client.publisher.read_responses(&mut Call {
+                environment,
+                time,
+                now,
+                engine,
+                state: process.state_service.as_ref(),
+                exchanges,
+                violations,
+            });
             own_headers.iter().for_each(|header| client.observe_sending(at, header));
         }
         let is_ready = protocol.engine().state() == NodeState::Ready;

@@ -4,6 +4,7 @@
 //! nodes run in parallel and the result is independent of the thread count.
 
 mod action;
+mod attributes;
 mod client;
 mod clone;
 mod command;
@@ -23,6 +24,7 @@ mod results;
 mod schedule;
 mod scripting;
 mod socket;
+mod state;
 mod subscriber;
 mod throttle;
 mod time;

@@ -22,6 +22,7 @@ use super::environment::Environment;
 use super::event_loop::LoopState;
 use super::interface::Interface;
 use super::monitor::Monitor;
+use super::state::StateService;
 use super::time::{Nanos, to_unix_micros};
 use super::verifier::MeteredVerifier;
 use crate::adversary::{AttackCounters, wrap_engine};
@@ -38,6 +39,8 @@ const CLASS_NAMES: [&str; 6] = ["vote", "control", "inject", "push", "pull", "sh
 pub struct Process {
     pub protocol: Box<dyn Protocol>,
     pub disk: Disk,
+    /// Present with `Options::state`.
+    pub state_service: Option<StateService>,
     pub is_paused: bool,
     /// Its clock is the simulation's, since a seeded endpoint takes handshake timestamps from it.
     pub endpoint: Endpoint,
@@ -168,6 +171,8 @@ impl Node {
         let endpoint =
             Endpoint::new_seeded(socket, &self.key, self.member, roster, transport_config, self.rng.random())?;
         let settings = scenario.get_settings(self.member.index());
+        let create_verifier =
+            || MeteredVerifier { results: environment.verification_results.clone(), meter: self.meter.clone() };
         let setup = Setup {
             settings: Settings {
                 uplink_bytes_per_second: pacing_rate.unwrap_or(settings.uplink_bytes_per_second),
@@ -178,14 +183,12 @@ impl Node {
             rosters,
             recovered,
             storage,
-            verifier: Box::new(MeteredVerifier {
-                results: environment.verification_results.clone(),
-                meter: self.meter.clone(),
-            }),
+            verifier: Box::new(create_verifier()),
             seed: self.rng.random(),
         };
         let unix_micros = to_unix_micros(time).saturating_add_signed(self.clock_offset_micros);
-        let engine = Engine::new(Now { monotonic: Duration::ZERO, unix_micros }, setup)?;
+        let mut engine = Engine::new(Now { monotonic: Duration::ZERO, unix_micros }, setup)?;
+        let state_service = options.state.then(|| StateService::new(&disk.reader, &mut engine, create_verifier()));
         let protocol = match environment.coalitions.iter().find(|coalition| coalition.members.contains(&self.member)) {
             None => Box::new(engine),
             Some(coalition) => wrap_engine(engine, self.key.clone(), coalition, self.attack_counters.clone(), None),
@@ -193,6 +196,7 @@ impl Node {
         self.process = Some(Process {
             protocol,
             disk,
+            state_service,
             is_paused: false,
             endpoint,
             state: LoopState::default(),

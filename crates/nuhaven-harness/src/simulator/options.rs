@@ -45,6 +45,9 @@ pub struct Options {
     /// Check every vote of an honest node against its disk and the broadcast rules (always on with --schedules)
     #[arg(long)]
     pub monitor: bool,
+    /// Give updates subjects, expiries and priorities, and check each node's current state (always on with --schedules)
+    #[arg(long)]
+    pub state: bool,
     /// Keep the simulated logs in a temporary file in this directory, which saves memory and changes no result
     #[arg(long, value_name = "DIRECTORY")]
     pub spill_dir: Option<PathBuf>,

@@ -6,6 +6,7 @@ use nuhaven_oracle::{History, Reachability};
 use rayon::prelude::*;
 
 use super::Simulation;
+use super::attributes::UpdateAttributes;
 use super::monitor::Monitor;
 use super::time::{MILLISECOND, to_unix_micros};
 use crate::checker::{Clocks, Promise, summarize_history};
@@ -50,6 +51,11 @@ impl Simulation {
         self.record_retention();
         let start_unix_micros = Some(to_unix_micros(self.environment.origin));
         let mut history = History { end: self.now(), ..History::default() };
+        for publication in 0..self.environment.scenario.publications.len() as u32 {
+            let UpdateAttributes { change, is_urgent } = UpdateAttributes::generate(&self.environment, publication);
+            history.subject_updates.extend(change.map(|change| (publication, change)));
+            history.urgent_updates.extend(is_urgent.then_some(publication));
+        }
         let mut measurements = Measurements::default();
         let mut state_hasher = blake3::Hasher::new();
         let honest = self.nodes.iter().filter(|node| node.client.is_some());
@@ -91,7 +97,16 @@ impl Simulation {
                     let message = format_args!("node {} never confirmed {description}", node.member);
                     history.violations.add(Promise::Liveness, message);
                 }
+                if self.environment.options.state && !client.has_complete_state {
+                    let last = client.history.log.state_answers.last();
+                    let last = last.map(|answer| (answer.at, &answer.incomplete_senders));
+                    let message =
+                        format_args!("node {} ends with an incomplete state; its last answer: {last:.3?}", node.member);
+                    history.violations.add(Promise::CurrentState, message);
+                }
             }
+            let answer_count = client.history.logs().map(|log| log.state_answers.len() as u64).sum();
+            measurements.engine_counters.add("state_answers", answer_count);
             client.handle_disconnect(history.end);
             let traffic = &node.interface.counters;
             measurements.transport_counters.add_fields(traffic);

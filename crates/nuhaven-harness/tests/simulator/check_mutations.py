@@ -22,6 +22,7 @@ static MUTATION: std::sync::LazyLock<String> =
     std::sync::LazyLock::new(|| std::env::var("MUTATION").unwrap_or_default());
 """
 FAULTS_TEST = "simulator::oracle::roster_change_restart_and_disk_loss_under_load_keep_every_promise"
+STATE_TEST = "simulator::oracle::current_state_outlasts_a_fast_clock_and_a_gap"
 PRUNING_TEST = "simulator::oracle::node_that_returns_after_pruning_has_gaps_only_if_no_member_retains_the_history"
 
 
@@ -252,6 +253,22 @@ MUTATIONS = [
         "self.recorded.is_below_carrier_gap(origin.slot)",
         "false",
         "regressions::carrier_gaps::original_that_is_decided_after_an_unnamed_gap_over_its_carrier_is_no_late_record",
+    ),
+    Mutation(
+        "a gap leaves the state complete",
+        "../../nuhaven-store/src/current/missing.rs",
+        "can_have_subject(last) && !table.is_revoked(last)",
+        "false",
+        STATE_TEST,
+        "CurrentState",
+    ),
+    Mutation(
+        "a sender's clock deletes entries",
+        "../../nuhaven-store/src/current/transaction.rs",
+        "header.timestamp_micros().min(notes.delivered_at_micros)",
+        "header.timestamp_micros()",
+        STATE_TEST,
+        "CurrentState",
     ),
     Mutation(
         "a member does not serve what it retains",

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
+use nuhaven_harness::scenario::{Scenario, assign_roles};
 use nuhaven_harness::simulator::{Action, Options, Simulation};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::types::Class;
 use nuhaven_proto::wire;
 
-use crate::support::{HONEST, Script, SimulationExt};
+use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
 
 fn start_script(script: Script) -> Simulation {
     let options = Options { monitor: false, subscriber_count: 2, ..script.options.clone() };
@@ -87,4 +88,20 @@ fn node_that_returns_after_pruning_has_gaps_only_if_no_member_retains_the_histor
         simulation.run_until_ms(30_000);
         assert_eq!(assert_promises_without_limits(simulation) > 0, holders.len() == 1);
     }
+}
+
+/// The Byzantine members lie in their listings.
+#[test]
+fn current_state_outlasts_a_fast_clock_and_a_gap() {
+    const RETURNING: usize = HONEST.end - 1;
+    let Script { arguments, options, publications } = Script::new().with_load(0..8000, 0..4).with_retention(3000);
+    let roles = assign_roles(&arguments, BYZANTINE.map(|node| (node, "lie-floor".to_owned())).collect());
+    let scenario = Scenario::from_parts(&arguments, roles, publications, Vec::new());
+    let mut simulation = Simulation::new(scenario, Options { state: true, ..options }).unwrap();
+    simulation.apply_operation_at(1000, Kill, [RETURNING]);
+    simulation.apply_at(4000, Action::SetClock { node: 0, offset_micros: 36_000_000_000 });
+    simulation.apply_at(6000, Action::SetClock { node: 0, offset_micros: 0 });
+    simulation.apply_operation_at(14_000, Restart, [RETURNING]);
+    simulation.run_until_ms(25_000);
+    assert!(assert_promises_without_limits(simulation) > 0, "precondition: a node has a gap");
 }

@@ -12,7 +12,7 @@ pub(super) fn check_claims(context: &Context, violations: &mut Violations) {
     }
     let stable_times = list_stable_times(context);
     for (node, log) in history.nodes.iter().flat_map(|node| node.logs().map(|log| (node.node, log))) {
-        let receipt_times = log.list_receipt_times(&history.catalog);
+        let receipt_times = context.list_receipt_times(log);
         for ((message, &stable_at), received_at) in messages.iter().zip(&stable_times).zip(receipt_times) {
             let deadline = stable_at.saturating_add(TOTALITY_LIMIT);
             let index = log.current_intervals.partition_point(|interval| interval.end <= deadline);

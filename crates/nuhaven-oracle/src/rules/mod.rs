@@ -2,6 +2,7 @@
 
 mod availability;
 mod checkpoints;
+mod current_state;
 mod freshness;
 mod gaps;
 mod identity;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 pub use totality::Recovery;
 
-use crate::{History, Limits, Message, NEVER, NodeHistory, Reachability, Schedule, SenderLimits, Violations};
+use crate::{History, Limits, Log, Message, NEVER, NodeHistory, Reachability, Schedule, SenderLimits, Violations};
 
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
@@ -55,6 +56,7 @@ pub fn check_history(schedule: &Schedule, history: &History) -> Verdict {
     let mut verdict = Verdict { violations: history.violations.clone(), ..Verdict::default() };
     identity::check_identity(&context, &mut verdict.violations);
     senders::check_chains(&context, &mut verdict.violations);
+    current_state::check_answers(&context, &mut verdict.violations);
     freshness::check_claims(&context, &mut verdict.violations);
     if schedule.publish_limit.is_some() {
         latency::check_percentile(&context, &mut verdict.violations);
@@ -127,6 +129,22 @@ impl<'a> Context<'a> {
     fn get_sender_limits(&self, sender: usize) -> SenderLimits {
         let unknown = SenderLimits { is_untrusted: true, ..SenderLimits::default() };
         self.limits.senders.get(sender).copied().unwrap_or(unknown)
+    }
+
+    /// The carriers of an untrusted key need not hold consecutive updates, so a gap over them may name none. It then stands
+    /// for all earlier updates of that key.
+    fn list_receipt_times(&self, log: &Log) -> Vec<Duration> {
+        let mut times = log.list_receipt_times(&self.history.catalog);
+        for gap in
+            log.gaps.iter().filter(|gap| gap.last_seq.is_carrier() && self.get_sender_limits(gap.sender).is_untrusted)
+        {
+            for (time, message) in times.iter_mut().zip(self.messages) {
+                if message.sender == gap.sender && message.origin_seq < gap.last_seq {
+                    *time = gap.at.min(*time);
+                }
+            }
+        }
+        times
     }
 
     fn has_one_chain(&self, sender: usize) -> bool {

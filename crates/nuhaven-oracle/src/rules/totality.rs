@@ -72,7 +72,7 @@ fn find_last_mass_outage_end(context: &Context) -> Duration {
 fn list_spread_times(context: &Context) -> Vec<Duration> {
     let mut spread_times = context.first_times.clone();
     for node in context.history.nodes.iter().filter(|node| context.reachability.has_returned(node.node)) {
-        let times = node.log.list_receipt_times(&context.history.catalog);
+        let times = context.list_receipt_times(&node.log);
         spread_times.iter_mut().zip(times).for_each(|(spread_time, time)| *spread_time = time.max(*spread_time));
     }
     spread_times
@@ -160,7 +160,7 @@ impl<'a> Totality<'a> {
 
     fn check_log(&self, observed: &NodeHistory, log: &Log, closed_at: Duration, verdict: &mut Verdict) {
         let (context, node) = (self.context, observed.node);
-        let times = log.list_receipt_times(&context.history.catalog);
+        let times = context.list_receipt_times(log);
         let outages = &context.reachability.outages[node];
         let search_time = GAP_DEADLINE * u32::from(context.schedule.is_pruning);
         let mut limits = Vec::new();

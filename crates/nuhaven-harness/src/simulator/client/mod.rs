@@ -31,6 +31,8 @@ pub struct Client {
     pub publisher: Publisher,
     /// The position at the time of the data directory's snapshot.
     pub snapshot_position: LogPosition,
+    /// The last query of the current state has named no honest sender as incomplete.
+    pub has_complete_state: bool,
     cursor: Option<Cursor>,
     /// The last cursor at which a read has failed on a damaged record.
     damaged_cursor: Option<Cursor>,
@@ -45,6 +47,7 @@ impl Client {
             history,
             publisher,
             snapshot_position,
+            has_complete_state: false,
             cursor: None,
             damaged_cursor: None,
             follower: None,
@@ -155,6 +158,7 @@ impl Client {
         let (log, is_idle) = (&self.history.log, self.publisher.is_idle(environment));
         let catalog = environment.catalog.read();
         is_idle
+            && (self.has_complete_state || !environment.options.state)
             && (log.deliveries.len() >= catalog.messages().len()
                 || (!log.gaps.is_empty() && !log.list_receipt_times(&catalog).contains(&NEVER)))
     }

@@ -20,7 +20,9 @@ use rustc_hash::FxHashMap;
 
 use crate::checker::{Promise, Violations};
 use crate::scenario::{format_content_type, parse_content_type};
+use crate::simulator::attributes::UpdateAttributes;
 use crate::simulator::environment::Environment;
+use crate::simulator::state::StateService;
 use crate::simulator::time::{MILLISECOND, Nanos, to_nanos};
 
 const RETRY_INTERVAL: Nanos = 100 * MILLISECOND;
@@ -33,6 +35,7 @@ pub struct Call<'a> {
     pub time: Nanos,
     pub now: Now,
     pub engine: &'a mut Engine,
+    pub state: Option<&'a StateService>,
     pub exchanges: &'a mut Vec<Exchange>,
     pub violations: &'a mut Violations,
 }
@@ -211,8 +214,13 @@ impl Publisher {
             let content_type = format_content_type(index);
             let request = PublishRequest {
                 key_hash: KeyHash::from_key(content_type.as_bytes()),
-                links: self.first_attempts[&index].link_ids.iter().map(|&id| Link { id, update: None }).collect(),
+                links: self.first_attempts[&index]
+                    .link_ids
+                    .iter()
+                    .map(|&id| Link { id, update: call.state.and_then(|state| state.find_pruned_entry(id)) })
+                    .collect(),
                 content_type,
+                attributes: UpdateAttributes::generate(environment, index).encode(),
                 payload: environment.scenario.generate_payload(index),
                 first_attempt_micros,
                 may_queue: index % 2 == 1,

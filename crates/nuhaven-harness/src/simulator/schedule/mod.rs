@@ -42,7 +42,7 @@ impl Schedule {
             true => rosters::generate_schedule(rng, seed),
             false => faults::generate_schedule(rng, seed),
         };
-        schedule.options.subscriber_count = SUBSCRIBER_COUNT;
+        (schedule.options.subscriber_count, schedule.options.state) = (SUBSCRIBER_COUNT, true);
         schedule.options.has_irregular_clients = create_rng(seed, "clients").random_bool(IRREGULAR_CLIENT_SHARE);
         schedule.features.extend(schedule.options.has_irregular_clients.then(|| "irregular-clients".into()));
         schedule.actions.sort_by_key(|(at, _)| *at);

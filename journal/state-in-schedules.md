@@ -1,0 +1,32 @@
+# The fault schedules run the current state
+
+## Problem
+
+Thousands of schedules passed on release 0.9.0, while real processes lost and revived entries of the current state. No simulation had a state store, a subject or an urgent update.
+
+## Design
+
+Each simulated node runs the product's state store on its in-memory disk, with the daemon's interval and wake-ups. So the state files see the same power losses, full disks and flipped bits as the log.
+A client queries the whole state whenever the daemon would answer 200, and records an answer if its position, generation or size has changed.
+
+The oracle folds each sender's delivered updates by the attributes that the *client* chose, not those that a node decoded. An answer must equal the fold of a prefix that includes all records and gaps of that node's log, or name the sender.
+Naming cannot excuse everything, because no honest sender may be named at the end.
+
+Attributes come from a generator of their own, so a seed keeps its faults. The mutation check restores the deletion by a sender's clock, and lets a gap leave the state complete. The oracle reports both.
+
+## What the first 900 schedules found
+
+| Result | Cause |
+|---|---|
+| 7 of 120 ended with a named sender | The rule was wrong. A Byzantine member's unconfirmed report of its own updates marks that member, as designed |
+| 2 of 120 lacked an entry after their clock had stepped back | The rule was wrong. The entry had expired by the correct time, so it is now optional from then on |
+| An entry of a revoked sender | The simulator was wrong. It queried between an operator's call and the engine's next iteration, before that call is confirmed |
+| A reply to a pruned entry was refused for good | The simulator was wrong. The HTTP API resolves such a link before it calls the engine |
+| A gap although a member "retained" the update | Its only copy had a flipped bit. The oracle does not know which message is damaged, and is unchanged, so such a seed still fails |
+
+None was a fault of the rewritten state. The rule has not run against release 0.9.0, whose store has another interface.
+
+## Not covered
+
+The liars omit entries and invent ids, but list no replaced entry. That is weak: a mutation that let one listing decide an entry was not caught by the scripted test.
+No schedule reaches a sender's share or ceiling, has an observer, or follows the state's stream. Senders that may fork are not compared. The state's work takes no simulated time.
