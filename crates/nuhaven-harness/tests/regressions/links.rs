@@ -144,3 +144,24 @@ fn retry_with_an_expired_key_and_a_pruned_link_has_an_unknown_outcome() {
     assert_eq!(run.get_response(reply), Some(Response::Failed(Failure::OutcomeUnknown)));
     run.finish(&[]);
 }
+
+/// A node that hears nothing for under 5 s reports no lag, but must not refuse a reply to what was saved meanwhile.
+#[test]
+fn unknown_link_is_refused_only_after_a_proof_that_follows_the_request() {
+    use nuhaven_node::publishing::Sender;
+    const DELAYED: usize = 6;
+    let mut run = Script::new(7).start_run();
+    run.run_for(1000);
+    run.drop_packets(&[DELAYED], |packet| packet.receiver.index() == DELAYED);
+    let closure = run.publish_update(0);
+    run.run_for(1000);
+    let (id, arrived_at) =
+        (run.get_publication(0, closure).header.id(), run.simulation.get_node_time(DELAYED).monotonic);
+    run.run_for(1000);
+    assert!(run.simulation.get_engine(DELAYED).get_status().lag.is_zero(), "precondition: it reports no lag");
+    assert!(run.simulation.get_engine(DELAYED).may_deliver_later(id, arrived_at));
+    run.pass_all_packets();
+    run.run_for(TOTALITY_MS);
+    assert!(!run.simulation.get_engine(DELAYED).may_deliver_later(Default::default(), arrived_at));
+    run.finish(&[]);
+}

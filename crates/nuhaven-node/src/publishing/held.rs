@@ -26,6 +26,7 @@ pub enum HoldCause {
 pub struct HeldRequest<R> {
     pub submission: Submission,
     pub reply: R,
+    pub arrived_at: Duration,
     /// When the client stops waiting for its links and for the state `saved`.
     pub deadline: Duration,
     /// See [`super::ACCEPT_TIMEOUT`].

@@ -58,8 +58,8 @@ pub trait Sender {
     fn find_update(&mut self, id: OutboxId) -> Option<UpdateStatus>;
     fn request_fence(&mut self);
     fn get_progress(&self) -> Progress;
-    /// Returns whether another node may have saved the message `id`, which this one has yet to deliver.
-    fn may_deliver_later(&self, id: MessageId) -> bool;
+    /// Returns whether another node may have saved the message `id` before `arrived_at`, and this one has yet to deliver it.
+    fn may_deliver_later(&self, id: MessageId, arrived_at: Duration) -> bool;
 }
 
 impl Sender for Engine {
@@ -98,9 +98,10 @@ impl Sender for Engine {
         }
     }
 
-    fn may_deliver_later(&self, id: MessageId) -> bool {
-        let status = self.get_status();
-        self.is_reported_as_delivered(id) || !status.lag.is_zero() || status.backlog_messages > 0
+    fn may_deliver_later(&self, id: MessageId, arrived_at: Duration) -> bool {
+        !self.get_freshness().is_proven_since(arrived_at)
+            || self.is_reported_as_delivered(id)
+            || self.get_status().backlog_messages > 0
     }
 }
 
@@ -132,7 +133,7 @@ impl<R> PublishRequests<R> {
         self.try_publish(
             sender,
             now,
-            HeldRequest { submission: submission.into(), reply, deadline, accept_deadline },
+            HeldRequest { submission: submission.into(), reply, arrived_at: now.monotonic, deadline, accept_deadline },
             None,
         )
     }
@@ -219,7 +220,7 @@ impl<R> PublishRequests<R> {
             PublishError::Overloaded => Some((HoldCause::Overload, held.accept_deadline)),
             PublishError::UnknownLink(id)
                 if OutboxId::parse(id).is_none()
-                    && (last_cause != Some(HoldCause::Link(id)) || sender.may_deliver_later(id)) =>
+                    && (last_cause != Some(HoldCause::Link(id)) || sender.may_deliver_later(id, held.arrived_at)) =>
             {
                 Some((HoldCause::Link(id), held.deadline.min(time + VOTE_TRANSIT_TIMEOUT)))
             }

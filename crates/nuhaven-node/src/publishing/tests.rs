@@ -32,7 +32,7 @@ impl Sender for FakeSender {
         self.progress
     }
 
-    fn may_deliver_later(&self, _: MessageId) -> bool {
+    fn may_deliver_later(&self, _: MessageId, _: Duration) -> bool {
         self.is_behind
     }
 }

@@ -31,6 +31,11 @@ impl Freshness {
         self.has_proof && self.get_age(now) <= LAG_TIMEOUT
     }
 
+    /// Returns whether the node has every update that was stable at `time`.
+    pub fn is_proven_since(&self, time: Duration) -> bool {
+        self.has_proof && self.current_as_of >= time
+    }
+
     pub fn get_age(&self, now: Duration) -> Duration {
         now.saturating_sub(self.current_as_of)
     }
