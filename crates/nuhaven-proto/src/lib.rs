@@ -5,6 +5,7 @@
 
 mod arrival;
 mod broadcast;
+mod carried_updates;
 pub mod config;
 mod cpu_features;
 pub mod current_state;

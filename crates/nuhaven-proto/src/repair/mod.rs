@@ -9,10 +9,8 @@
 //! | `discovery` | Asks for the chains that this node has missed entirely |
 //! | `deferred` | Holds other members' queries while the disk is read |
 //! | `search` | Finds the holders of pruned history, and decides what may become a gap |
-//! | `carried_updates` | Names the updates that a gap over carriers skips |
 //! | `damage` | Tracks the delivered messages that need a repair |
 
-mod carried_updates;
 mod damage;
 mod deferred;
 mod discovery;
@@ -23,7 +21,6 @@ mod search;
 mod sources;
 mod window;
 
-pub use carried_updates::CarriedUpdates;
 pub use damage::DamagedMessages;
 pub use deferred::DeferredQueries;
 pub use discovery::ChainDiscovery;

@@ -18,9 +18,9 @@ pub use shards::{
 };
 pub use steps::{PendingSenders, Step};
 
+pub use crate::carried_updates::CarriedUpdates;
 pub use crate::fence::{FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, SignedRequest};
 pub use crate::receipts::ReceiptPacket;
-pub use crate::repair::CarriedUpdates;
 use crate::roster::{RosterDigest, RosterPacket};
 pub use crate::tag::{TagKey, TagSeed, TagSize};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
