@@ -19,6 +19,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 | How do 3,000 members upgrade without one agreed time? | A negotiated wire version, and a roster field for what all must share | [rolling-upgrades](rolling-upgrades.md) |
 | How does "closed until further notice" outlive pruning? | The latest update of each subject has its own files and limits | [current-state](current-state.md) |
 | How are the promises checked? | By one oracle without exemptions | [oracle](oracle.md) |
+| How is the current state checked under faults? | The schedules run its store, and the oracle folds the senders' updates | [state-in-schedules](state-in-schedules.md) |
 | Where does the time go at scale? | Measured by stage, at full size and in a scale model | [time-table](time-table.md) |
 
 ## Further decisions
@@ -104,6 +105,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 ## Bugs
 
 Each bug has one entry, `bug-ID-title.md`, with its finder, cause, fix, test and cost. The id's letter names the area: R for rosters and keys, U for updates,
+C for the current state, L for the lag, A for alerts, E for clients, O for senders, B for backups,
 M for gaps and stalls, N for the node and its tools, Q for subscribers and the API, V for the console, and P for performance.
 [known-issues-0.6.0](known-issues-0.6.0.md) says what became of those that release 0.6.0 left open, and [changed-tests-one-id](changed-tests-one-id.md) judges the tests that changed with them.
 [changed-tests-stripes](changed-tests-stripes.md) judges the tests that changed with the stripes, and the fixes of their review. [review-0.9.0](review-0.9.0.md) covers the later changes.

@@ -122,4 +122,4 @@ Three early findings were mistakes of the new rules: a wrong table of areas, rec
 - `fsync`: a killed process keeps the page cache. [Power losses](power-loss.md) were checked separately, by the product's authors.
 - The console, attributes derived from CAP and GeoJSON, the content of feed entries beyond their ids, the limits of the state, and `roster require`.
 - The Python package as `pip` builds it: the runs used a debug build of its native module. Nor its `checkpoint_file` or `follow_state`.
-- The figures in [Known issues](../docs/known-issues.md) that come from other measurements. Each listed test exists, and each such test is listed.
+- The figures in [Known issues](../README.md#known-issues) that come from other measurements. Each listed test exists, and each such test is listed.

@@ -13,6 +13,6 @@ The assignment is model-labelled.
 | No longer a fault, because a promise has changed | M64, Q38, Q43 | The size limit bounds only history, and a gap is one node's statement. |
 | Outside a precondition, with a `late` mark or an explicit failure | U5, U59 (a new key, or a sole holder that does not serve), R19, R23 | [Preconditions](../docs/promises.md#preconditions) 1 and 2 |
 | A stated limit | M15, R27 | One holder proves nothing, and a readiness check cannot be enforced. |
-| Open | M5, M10 (CPU), M11 (votes), M12, M45, M59, M61, M70, P1 | [Known issues](../docs/known-issues.md) |
+| Open | M5, M10 (CPU), M11 (votes), M12, M45, M59, M61, M70, P1 | [Known issues](../README.md#known-issues) |
 
 The redesign added U70, U71, [U72](one-id-review.md#confirmed-and-open), M74, M75 and N37, and M10 became worse.

@@ -132,4 +132,4 @@ commits in that version, so it has the ready votes of [bound 3 across rosters](.
 The sender carries its own updates from the last stable one, so it depends on no old slot that may be stranded.
 Revocations and disk losses can still remove the holders of a stable update. The sender then carries from further back, and 20 s later fails the updates that depend on a message that an honest member reports to lack.
 A member that is recovering, following or cut off reports no lack. This step is the only one that assumes timing: a connected member that lacks a spreading message at that moment fails those updates too.
-A report names an index and no id. So it does not show that a stranded update is missing if its Byzantine sender has got another id recorded at that `origin_seq`; see [Known issues](../docs/known-issues.md).
+A report names an index and no id. So it does not show that a stranded update is missing if its Byzantine sender has got another id recorded at that `origin_seq`; see [Known issues](../README.md#known-issues).
