@@ -249,10 +249,15 @@ impl Config {
         }
     }
 
-    /// Reads the token with the most scopes.
+    /// Reads the token for a command that needs [`Scope::Read`].
     pub fn read_token(&self) -> Result<String> {
-        let token = self.api.tokens.iter().max_by_key(|token| token.scopes.len()).context("api.tokens is empty")?;
-        crate::files::read_token(&token.file)
+        self.read_token_with_scope(Scope::Read)
+    }
+
+    /// Reads the token with the most scopes, among those that have `scope` if there is any.
+    pub fn read_token_with_scope(&self, scope: Scope) -> Result<String> {
+        let token = self.api.tokens.iter().max_by_key(|token| (token.scopes.contains(&scope), token.scopes.len()));
+        crate::files::read_token(&token.context("api.tokens is empty")?.file)
     }
 
     /// Returns the token of `api.cli_publish_token`. Idempotency keys belong to a token's name, so this choice must not

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use nuhaven_client::Client;
+use nuhaven_client::{Client, types::Scope};
 use nuhaven_node::{
     Config,
     files::{read_text, read_token},
@@ -34,7 +34,12 @@ pub struct NodeArguments {
 impl NodeArguments {
     /// Returns the client of a command that takes exactly one node.
     pub fn connect(&self) -> Result<Client> {
-        self.connect_one(Config::read_token)
+        self.connect_with_scope(Scope::Read)
+    }
+
+    /// Like [`Self::connect`], with a token of the configuration that has `scope`.
+    pub fn connect_with_scope(&self, scope: Scope) -> Result<Client> {
+        self.connect_one(|config| config.read_token_with_scope(scope))
     }
 
     /// Like [`Self::connect`], with a token that stays the same when a configuration gains or loses other tokens.
@@ -46,7 +51,7 @@ impl NodeArguments {
                 "idempotency keys belong to a token, and the configuration has no admin.token with the scope publish; \
                  set api.cli_publish_token to the name of the token for this command"
             ),
-            None => config.read_token(),
+            None => config.read_token_with_scope(Scope::Publish),
         })
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use nuhaven_client::Client;
-use nuhaven_client::types::{Deletion, MessageState, OutboxEntry, Receipt};
+use nuhaven_client::types::{Deletion, MessageState, OutboxEntry, Receipt, Scope};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::NodeArguments;
@@ -31,7 +31,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
-    let client = arguments.node.connect()?;
+    let client = arguments.node.connect_with_scope(if arguments.delete { Scope::Publish } else { Scope::Read })?;
     let Some(id) = arguments.id else { return print_outbox(&client, json).await };
     if arguments.delete {
         let outcome = client.delete_outbox_entry(&id).await?;

@@ -45,6 +45,8 @@ impl Token {
                 (Scope::Publish, "publish")
             }
             (&Method::POST, "/v1/messages" | "/v1/batches") | (&Method::DELETE, _) => (Scope::Publish, "publish"),
+            // The current version decides which versions to apply, and the response to `PUT` contains the same roster.
+            (&Method::GET | &Method::HEAD, "/v1/roster") if self.has_scope(Scope::Admin) => return Ok(()),
             (&Method::PUT, "/v1/roster") => (Scope::Admin, "admin"),
             _ => (Scope::Read, "read"),
         };

@@ -13,6 +13,7 @@ mod signing_log;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use nuhaven_client::types::Scope;
 use nuhaven_proto::keys::AuthorityKey;
 
 use crate::connection::{NodeArguments, block_on};
@@ -82,7 +83,7 @@ fn generate_key(key_file: &Path, json: bool) -> Result<()> {
 async fn apply_roster(path: &Path, node: NodeArguments, json: bool) -> Result<()> {
     let mut roster = file::read_roster(path)?;
     roster.verify().with_context(|| format!("cannot apply {path:?}"))?;
-    let client = node.connect()?;
+    let client = node.connect_with_scope(Scope::Admin)?;
     let mut current = client.get_roster().await?;
     let is_same_federation = current.federation == hex::encode(roster.roster().federation.0);
     let mut pending = vec![roster.clone()];

@@ -96,6 +96,35 @@ fn retry_with_config_returns_the_same_message_whatever_tokens_are_added() {
 }
 
 #[test]
+fn roster_is_applied_with_a_token_that_has_only_the_admin_scope() {
+    let testnet = Testnet::start(1);
+    edit_config(&testnet, |text| text.replace(r#"["read", "publish", "admin"]"#, r#"["admin"]"#));
+    assert!(reload_node(&testnet, None).contains("reloaded"));
+    let token_options = format!("--api {} --token {}", testnet.nodes[0].api, testnet.nodes[0].token);
+    testnet.spawn_command(&format!("status {token_options}")).expect_failure("lacks the scope `read`");
+    for (version, options) in [(2, token_options), (3, select_node(0))] {
+        let run_command = |arguments: &str| testnet.spawn_command(arguments).expect_success();
+        run_command(&format!("roster budget testnet/roster.bin --messages-per-second {}", 13_000 + version));
+        run_command("roster sign testnet/roster.bin --key testnet/testnet-authority.key");
+        let output = run_command(&format!("roster apply testnet/roster.bin --json {options}")).expect_json();
+        assert_eq!(output["version"], version);
+    }
+}
+
+#[test]
+fn each_command_selects_a_token_of_the_configuration_that_has_its_scope() {
+    let testnet = Testnet::start(1);
+    edit_config(&testnet, |text| {
+        text.replace(r#"["read", "publish", "admin"]"#, r#"["admin"]"#)
+            .replace(r#"["read", "publish"]"#, r#"["publish"]"#)
+    });
+    assert!(reload_node(&testnet, None).contains("reloaded"));
+    let id = testnet.spawn_client(0, "publish --timeout-ms 60000").expect_success().read_stdout();
+    testnet.spawn_client(0, &format!("outbox {} --delete", id.trim())).expect_failure("HTTP 409");
+    read_status(&testnet);
+}
+
+#[test]
 fn exec_command_gets_the_environment_without_the_token() {
     let testnet = Testnet::start(1);
     testnet.publish_message(0, b"Route 9 is closed");
