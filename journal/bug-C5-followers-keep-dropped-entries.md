@@ -4,7 +4,7 @@
 
 **Cause.** The client repeated the node's rules. It polled the roster, so it missed a revoked sender's records that arrived later, and an HTTP follower got nothing. No departure was sent for `until`.
 
-**Fix.** The node decides, and the client's order check is gone. Its roster poll was removed too, and restored after a tester had shown that a follower at a node of release 0.9.0 then keeps revoked entries.
+**Fix.** The node decides, and the client's order check is gone. Its roster poll was removed too, and restored after a tester had shown that a follower at a node of release 0.9.0 then keeps revoked entries. `state_follower_removes_the_entries_of_a_revoked_sender_at_a_node_of_release_0_9_0` tests that.
 
 - The state has a *generation*, which changes with each change that no record expresses. The cursor of a query carries it, and a stream ends with `state_outdated` when it differs. A position alone cannot do that, because a revocation adds no record.
 - A record that the state refuses has `leaves_filter`, and one that a later entry has superseded is omitted.

@@ -1,11 +1,15 @@
 //! Retries and failover against scripted servers, which produce failures at exact byte positions.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt};
 use nuhaven_client::types::{BatchUpdate, Checkpoint, Delivery, Gap, Problem};
-use nuhaven_client::{BatchOptions, Client, Error, Event, Filter, Publication, Subscription, SubscriptionOptions};
+use nuhaven_client::{
+    BatchOptions, Client, Error, Event, Filter, Publication, StateEvent, StreamOptions, Subscription,
+    SubscriptionOptions,
+};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -87,14 +91,19 @@ fn create_refusal(status: u16) -> Reply {
 }
 
 fn create_healthy_status() -> Reply {
+    Reply::Close(200, format_status(1))
+}
+
+fn format_status(roster_version: u16) -> String {
     let status = json!({
         "name": "", "member_id": 1, "federation": "", "version": "", "state": "ready", "lag_ms": 0,
-        "backlog_messages": 0, "uptime_seconds": 0, "roster_version": 1, "member_count": 2, "evidence_count": 0,
+        "backlog_messages": 0, "uptime_seconds": 0, "roster_version": roster_version, "member_count": 2,
+        "evidence_count": 0,
         "sample": {"size": 2, "responsive": 2, "required": 2, "subscribers": 1},
         "buffers": {"outbox_messages": 0, "outbox_bytes": 0, "tracked_messages": 0, "cache_bytes": 0},
         "storage": {"disk_bytes": 0, "oldest_cursor": "", "end_cursor": ""},
     });
-    Reply::Close(200, status.to_string())
+    status.to_string()
 }
 
 /// The subscription has seen `seq` 0 of sender 0.
@@ -469,4 +478,45 @@ async fn oversized_problem_document_is_replaced_by_its_status() {
     let problem = Problem { status: 503, detail: "x".repeat(130 << 10), ..Problem::default() };
     let node = MockNode::start(vec![Reply::Close(503, json!(problem).to_string())]).await;
     assert_eq!(node.client.get_status().await.unwrap_err().to_string(), "Service Unavailable (HTTP 503)");
+}
+
+/// Answers as release 0.9.0 does: a revocation changes the roster version and the state, but ends no stream.
+async fn serve_state_of_release_0_9_0(mut socket: TcpStream, entry: Delivery, is_revoked: bool) -> std::io::Result<()> {
+    let request = read_request(&mut socket).await;
+    socket
+        .write_all(b"HTTP/1.1 200 \r\nconnection: close\r\nnuhaven-cursor: end\r\nnuhaven-end-cursor: end\r\n\r\n")
+        .await?;
+    match request.split([' ', '?']).nth(1).unwrap() {
+        "/v1/status" => socket.write_all(format_status(1 + u16::from(is_revoked)).as_bytes()).await,
+        "/v1/state" if is_revoked => Ok(()),
+        "/v1/state" => socket.write_all(format!("{}\n", json!(entry)).as_bytes()).await,
+        "/v1/deliveries" => loop {
+            socket.write_all(b"{\"heartbeat\":{\"state\":\"ready\",\"lag_ms\":0}}\n").await?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        },
+        path => panic!("unexpected path {path}"),
+    }
+}
+
+#[tokio::test]
+async fn state_follower_removes_the_entries_of_a_revoked_sender_at_a_node_of_release_0_9_0() {
+    let mut entry = Delivery::default();
+    entry.attributes.subject = Some("road/9".to_owned());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "token").unwrap();
+    let is_revoked = Arc::new(AtomicBool::new(false));
+    let (served_entry, shared_is_revoked) = (entry.clone(), is_revoked.clone());
+    tokio::spawn(async move {
+        loop {
+            let socket = listener.accept().await.unwrap().0;
+            let is_revoked = shared_is_revoked.load(Ordering::Relaxed);
+            tokio::spawn(serve_state_of_release_0_9_0(socket, served_entry.clone(), is_revoked));
+        }
+    });
+    let events = client.follow_state(StreamOptions::default()).map(Result::unwrap);
+    let mut changes = events.filter(|event| std::future::ready(!matches!(event, StateEvent::Health(_))));
+    let mut read_change = async || timeout(TEST_TIMEOUT, changes.next()).await.expect("a change of the state").unwrap();
+    assert!(matches!(read_change().await, StateEvent::Record(record) if record == entry));
+    is_revoked.store(true, Ordering::Relaxed);
+    assert!(matches!(read_change().await, StateEvent::Removal(record) if record.attributes == entry.attributes));
 }
