@@ -8,6 +8,7 @@ mod disk_loss;
 mod enrolment;
 mod fence_witnesses;
 mod format_1;
+mod full_restores;
 mod gaps;
 mod health;
 mod hostile_carriers;

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::*;
-use nuhaven_harness::scenario::{Scenario, assign_roles};
+use nuhaven_harness::scenario::{Publication, Scenario, assign_roles};
 use nuhaven_harness::simulator::{self, Action, Simulation, Throttle};
 use nuhaven_proto::engine::Mode;
 use nuhaven_proto::roster::Role;
@@ -255,4 +256,35 @@ fn hostile_observers_that_outnumber_the_voters_stall_no_honest_node() {
     script.options.observers = (10..CREW + 4).collect();
     script.publications.iter_mut().step_by(5).for_each(|publication| publication.node = 10);
     start_with_attackers(script, 11..CREW + 4, "mixed").assert_all_delivered();
+}
+
+/// An observer publishes 400 updates of 1,000 bytes per second for 5 s, among `silent_count` further observers. Returns the
+/// number of those that a voter lacks 5 s after the last request.
+fn count_overdue_updates_of_observer(silent_count: usize) -> usize {
+    const VOTER_COUNT: usize = 4;
+    const UPDATE_COUNT: u32 = 2000;
+    let (observer, node_count, mut script) = (VOTER_COUNT, VOTER_COUNT + 1 + silent_count, Script::new());
+    (script.arguments.node_count, script.options.observers) = (node_count, (observer..node_count).collect());
+    script.publications = Vec::from_iter((0..UPDATE_COUNT).map(|index| Publication {
+        at: Duration::from_micros(2500) * index,
+        node: observer,
+        size: 1000,
+        links: Vec::new(),
+        cites_byzantine: false,
+    }));
+    let mut simulation = start_with_attackers(script, observer + 1..node_count, "silent");
+    let reserved_rate = simulation.scenario().get_reserved_rate(observer);
+    assert!(reserved_rate >= Some(1_000_000), "precondition: reserved_rate {reserved_rate:?} is twice the traffic");
+    simulation.run_until_ms(10_000);
+    let delivery_count = simulation.list_deliveries(0).len();
+    assert!(delivery_count > 0, "precondition: the observer publishes");
+    UPDATE_COUNT as usize - delivery_count
+}
+
+/// All observers get equal parts of one echo window, whatever their reserved rates.
+#[test]
+#[should_panic(expected = "known issue X3")]
+fn known_issue_x3_observer_among_2000_cannot_use_half_of_its_reserved_rate() {
+    assert_eq!(count_overdue_updates_of_observer(0), 0, "precondition: the only observer can use that rate");
+    assert_eq!(count_overdue_updates_of_observer(2000), 0, "known issue X3");
 }

@@ -1,0 +1,152 @@
+//! Every voter is restored from a backup, and some backups lack updates that another member has.
+
+use std::time::Duration;
+
+use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot};
+use nuhaven_oracle::Response;
+
+use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS};
+
+const SENDER: usize = 0;
+const ALL_NODES: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
+/// More updates than the voters fetch and echo before the sender's next fence.
+const BACKLOG_COUNT: usize = 2000;
+const MAX_AGE_MS: u64 = 1000;
+/// Exceeds the 10 s for which a sender keeps saved updates in its outbox until it queries their stability.
+const STABILITY_MS: u64 = 15_000;
+/// The time for the recovery of all nodes, a fence and a catch-up.
+const RESTORE_TIMEOUT_MS: u64 = 4 * TOTALITY_MS;
+
+fn has_publication(run: &Run, nodes: &[usize], publication: u32) -> bool {
+    nodes.iter().all(|&node| run.list_publications(node).contains(&publication))
+}
+
+/// [`SENDER`] saves `update_count` updates, and they become stable. Returns the last one.
+fn save_updates(run: &mut Run, update_count: usize) -> u32 {
+    let last = (0..update_count).map(|_| run.publish_update(SENDER)).max().unwrap();
+    run.run_for(TOTALITY_MS + STABILITY_MS);
+    assert!(has_publication(run, &ALL_NODES, last), "precondition: all updates are delivered");
+    assert_eq!(run.list_outbox_states(SENDER), [], "precondition: all updates are stable");
+    last
+}
+
+fn back_up_nodes(run: &mut Run, nodes: &[usize]) {
+    run.apply_operations(&[Snapshot, Restart], nodes);
+    run.run_for(TOTALITY_MS);
+}
+
+/// [`SENDER`] saves `update_count` updates before the backup of each of `groups`. Then all nodes are restored.
+fn restore_all_nodes(script: Script, groups: &[&[usize]], update_count: usize) -> Run {
+    let mut run = script.start_run();
+    for group in groups {
+        save_updates(&mut run, update_count);
+        back_up_nodes(&mut run, group);
+    }
+    run.apply_operations(&[Rollback, Restart], &ALL_NODES);
+    run
+}
+
+/// Publishes at [`SENDER`], and returns whether all nodes deliver that update within `timeout_ms`.
+fn is_next_update_delivered(run: &mut Run, timeout_ms: u64) -> bool {
+    let next = run.publish_update(SENDER);
+    run.run_for(timeout_ms);
+    has_publication(run, &ALL_NODES, next)
+}
+
+#[test]
+fn sender_publishes_after_all_nodes_are_restored_from_backups_of_one_age() {
+    for (script, update_count) in [(Script::new(7).with_retention(MAX_AGE_MS, &[]), 3), (Script::new(7), BACKLOG_COUNT)]
+    {
+        let mut run = restore_all_nodes(script, &[&ALL_NODES], update_count);
+        assert!(is_next_update_delivered(&mut run, RESTORE_TIMEOUT_MS), "update_count {update_count}");
+    }
+}
+
+/// Only the sender reports the pruned updates, which is below `feedback_threshold`, so no voter records a gap.
+#[test]
+#[should_panic(expected = "known issue B1")]
+fn known_issue_b1_sender_with_the_newest_backup_cannot_publish_if_it_has_pruned_the_difference() {
+    let script = Script::new(7).with_retention(MAX_AGE_MS, &[]);
+    let mut run = restore_all_nodes(script, &[&ALL_NODES[1..], &[SENDER]], 3);
+    assert!(run.list_publications(SENDER).is_empty(), "precondition: the sender has pruned its updates");
+    let is_delivered = is_next_update_delivered(&mut run, 2 * STALL_TIMEOUT_MS + RESTORE_TIMEOUT_MS);
+    assert!(ALL_NODES.iter().all(|&node| run.is_ready(node)), "precondition: every recovery has ended");
+    assert!(is_delivered, "known issue B1");
+}
+
+/// The holder and the sender report an update as pruned, which gives the others a gap. The holder retains the
+/// next and the sender has pruned it, so neither its id nor a floor over it has two reports.
+#[test]
+#[should_panic(expected = "known issue B2")]
+fn known_issue_b2_update_that_one_backup_retains_and_one_has_pruned_is_neither_delivered_nor_in_a_gap() {
+    const HOLDER_MAX_AGE_MS: u64 = 300_000;
+    let (holder, other_nodes) = (1, &ALL_NODES[2..]);
+    let mut script = Script::new(7).with_retention(MAX_AGE_MS, &[]);
+    script.options.max_age_by_node.insert(holder, Duration::from_millis(HOLDER_MAX_AGE_MS));
+    let mut run = script.start_run();
+    save_updates(&mut run, 1);
+    back_up_nodes(&mut run, other_nodes);
+    save_updates(&mut run, 1);
+    run.run_for(HOLDER_MAX_AGE_MS);
+    let retained = save_updates(&mut run, 1);
+    let seq = run.get_publication(holder, retained).header.slot().seq;
+    back_up_nodes(&mut run, &[holder]);
+    save_updates(&mut run, 1);
+    back_up_nodes(&mut run, &[SENDER]);
+    run.apply_operations(&[Rollback, Restart], &ALL_NODES);
+    run.run_for(2 * STALL_TIMEOUT_MS + RESTORE_TIMEOUT_MS);
+    assert_eq!(
+        run.list_publications(holder),
+        [retained],
+        "precondition: the holder has pruned only the earlier updates"
+    );
+    assert!(other_nodes.iter().all(|&node| !run.list_gaps(node).is_empty()), "precondition: those are in a gap");
+    let is_decided = |&node: &usize| {
+        has_publication(&run, &[node], retained) || run.list_gaps(node).iter().any(|gap| gap.last.seq >= seq)
+    };
+    assert!(other_nodes.iter().all(is_decided), "known issue B2");
+}
+
+/// The voters echo the sender's saved updates only until they promise its next term. The sender takes its stored base as
+/// stable, so it carries the rest only after its stall timeout.
+#[test]
+#[should_panic(expected = "known issue B4")]
+fn known_issue_b4_saved_updates_of_the_newest_backup_spread_only_after_the_stall_timeout() {
+    let mut run = restore_all_nodes(Script::new(7), &[&ALL_NODES[1..], &[SENDER]], BACKLOG_COUNT);
+    let is_in_time = is_next_update_delivered(&mut run, RESTORE_TIMEOUT_MS);
+    run.run_for(STALL_TIMEOUT_MS);
+    let expected = Vec::from_iter(0..=2 * BACKLOG_COUNT as u32);
+    assert!(ALL_NODES.iter().all(|&node| run.list_publications(node) == expected), "precondition: no update is lost");
+    assert!(is_in_time, "known issue B4");
+}
+
+/// The only voter saves an update in each of several terms after its backup, and its two observers deliver them. Then
+/// `operation` stops it, and it saves a further update. Returns whether all nodes have the same updates, and none is `late`.
+fn is_only_voter_consistent_with_observers(operation: Operation) -> bool {
+    let (voter, nodes) = (SENDER, &ALL_NODES[..3]);
+    let mut script = Script::new(nodes.len());
+    script.options.observers = nodes[1..].iter().copied().collect();
+    let mut run = script.start_run();
+    for stop_operation in [Snapshot, Kill, Kill, Kill, Kill] {
+        let publication = run.publish_update(voter);
+        run.run_for(STABILITY_MS);
+        assert!(has_publication(&run, nodes, publication), "precondition: the observers have {publication}");
+        run.apply_operations(&[stop_operation, Restart], &[voter]);
+    }
+    run.apply_operations(&[operation, Restart], &[voter]);
+    let next = run.publish_update(voter);
+    run.run_for(2 * STALL_TIMEOUT_MS);
+    assert!(matches!(run.get_response(next), Some(Response::Saved(_))), "precondition: the update is saved");
+    nodes.iter().all(|&node| {
+        run.list_publications(node).into_iter().eq(0..=next)
+            && run.iter_deliveries(node).all(|delivery| !delivery.notes.is_late)
+    })
+}
+
+/// Recovery and the fence ask only voters, so the voter completes both alone and takes a term below its lost one.
+#[test]
+#[should_panic(expected = "known issue B5")]
+fn known_issue_b5_restored_only_voter_diverges_from_its_observers() {
+    assert!(is_only_voter_consistent_with_observers(Kill), "precondition: a restart causes no divergence");
+    assert!(is_only_voter_consistent_with_observers(Rollback), "known issue B5");
+}

@@ -1,0 +1,29 @@
+# B4: After a restore of all nodes, saved updates spread only after a minute
+
+**Status: open.** No fix was attempted. A tester of release 0.9.0 found it (model-labelled).
+
+## How it showed
+
+The sender had the newest backup, with 8,000 saved updates that the six other backups lacked. Nothing was pruned. The others got about 1,024 of them, and served that as complete with a lag of 0. The rest, and the sender's new update, took 65 to 72 s.
+
+## Cause
+
+Traced in the simulator, with a difference of 500 updates. Times are from the restore:
+
+| Time | Event |
+|---|---|
+| 2.0 to 2.3 s | The voters end their recovery, and echo the updates that they pull from the sender, in its old term |
+| 3.5 s | The sender completes its fence. The voters' promises end the echoes in the old term, after 384 updates |
+| 3.6 s | The sender signs its new update. It has carried nothing, so no voter can deliver that update's `prev` |
+| 62 s | `check_stall` discards the base and fences again |
+| 64 s | The sender carries from the first update that the voters lack |
+
+The stored base says that all updates are stable, which was true before the others were restored. `choose_stable_base` trusts it until a stall, even if the members have not confirmed it, and `finish_prepare` skips the `Accept` for a tip at that base.
+
+The first guess was the echo window, which is also 1,024. But the voters got 384 updates with differences of 500, 2,000 and 8,000, so the count is what they echo before the fence.
+
+A fix could distrust a stored base that a quorum refutes, without the timeout. It must keep a restart quick when members are merely behind.
+
+## Test
+
+`known_issue_b4_*` also checks that no update is lost. `sender_publishes_after_all_nodes_are_restored_from_backups_of_one_age` is its control.
