@@ -7,7 +7,7 @@
 | C8: `/readyz` ignored the fetch, so replacing four disks in turn lost all 300 entries | It is 503 `state_incomplete` while a sender is missing | `pruned_entry_is_served_cited_and_cancelled_also_by_its_wiped_sender` |
 | C8: after a revocation, a round asked each departed lister for one entry after another, with a timeout of 5 s each | A lister that has timed out leaves the round | `round_ends_after_one_timeout_of_each_silent_lister` |
 | C6: a live entry got 404 during the fetch | 503 while a sender is missing | The same |
-| C6: a queued cancellation failed with `unknown_link`, because the publisher never asked the state | It looks there, and waits while a fetch may supply the entry. The first fix looked only after all fetches, so a tester made another sender's fetch fail it | `wiped_sender_checks_its_queue_against_its_fetched_entries` |
+| C6: a queued cancellation failed with `unknown_link`, because the publisher never asked the state | It looks there, and waits while a fetch may supply the entry. The first fix looked only after all fetches, so a tester made another sender's fetch fail it | `wiped_sender_checks_its_queue_against_its_fetched_entries`, `queued_cancellation_of_a_fetched_entry_does_not_wait_for_the_entries_of_other_senders` |
 | C6: links to a fetched entry are unverified, and were not indexed, so it had no `/replies` | All links are indexed. An unverified one matches if it equals the entry's slot and id | `pruned_entry_is_served_cited_and_cancelled_also_by_its_wiped_sender` |
 | C6: queries applied the log, and a failed write dropped the table, so a full disk hid even the provisional state | One thread writes. A query wakes it and waits for up to 5 s. A failed block stays in memory, is readable and is written again | `queries_write_nothing_and_read_the_entries_on_a_full_disk` |
 | C7: delivered updates counted as current by their own timestamp until the next delivery, so expired entries kept the share full | A projection evaluates every expiry at its own time | `expired_entries_free_the_share_without_a_further_update` |
