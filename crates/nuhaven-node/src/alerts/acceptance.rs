@@ -1,5 +1,8 @@
 //! Derives an update, gives it to the engine and adds it to the index, in one step of the engine thread.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use nuhaven_formats::cap::AlertSummary;
 use nuhaven_proto::engine::{Engine, Link, PublishError, PublishRequest, UpdateState, UpdateStatus};
 use nuhaven_proto::message::OutboxId;
@@ -14,7 +17,7 @@ use super::rules::{Cancellation, Derivation, Plan, View};
 pub struct TrackedUpdate {
     alerts: Alerts,
     alert: Option<AlertSummary>,
-    derivation: Option<Derivation>,
+    derivation: Option<Arc<Derivation>>,
     result: Mutex<DerivationResult>,
 }
 
@@ -25,6 +28,8 @@ pub struct DerivationResult {
     pub is_accepted: bool,
     /// The cancellations that follow the alert.
     pub cancellation_ids: Vec<OutboxId>,
+    /// That of the alert, if [`Alerts::complete_own`] may replace its warnings.
+    tentative_id: Option<OutboxId>,
 }
 
 impl TrackedUpdate {
@@ -35,11 +40,17 @@ impl TrackedUpdate {
 
     pub fn from_derivation(alerts: Alerts, derivation: Derivation) -> Self {
         let update = Self::new(alerts, Some(derivation.alert.clone()));
-        Self { derivation: Some(derivation), ..update }
+        Self { derivation: Some(Arc::new(derivation)), ..update }
     }
 
     pub fn take_result(&self) -> DerivationResult {
-        std::mem::take(&mut self.result.lock())
+        let mut result = std::mem::take(&mut *self.result.lock());
+        if let Some((id, alert)) = result.tentative_id.zip(self.alert.as_ref()) {
+            let own = self.alerts.0.own.lock();
+            let found = own.iter_by_name(alert.name).find(|(_, update)| update.outbox_id == id);
+            result.warnings = found.map_or(result.warnings, |(_, update)| update.warnings.to_vec());
+        }
+        result
     }
 
     /// Like [`Engine::publish`]. Each attempt of a held request derives again, and adds the missing cancellations.
@@ -57,6 +68,7 @@ impl TrackedUpdate {
                 now,
                 Plan { request: request.clone(), warnings: Vec::new() },
                 &self.alert,
+                None,
             );
         };
         let repeated = find_repeated_request(engine, now, request, derivation.first_attempt.as_ref());
@@ -65,7 +77,9 @@ impl TrackedUpdate {
         let may_be_retry = matches!(repeated, Err(PublishError::KeyReused(_)))
             && !derivation.is_first_attempt_known
             && derivation.first_attempt.is_none();
-        if may_be_retry || (derivation.needs_history() && !is_answered && !self.alerts.is_own_complete()) {
+        let lacks_history = derivation.needs_history() && !self.alerts.is_own_complete();
+        let is_tentative = lacks_history && derivation.can_be_tentative();
+        if may_be_retry || (lacks_history && !is_answered && !(is_tentative && request.may_queue)) {
             return Err(engine.get_send_error().unwrap_or(PublishError::Recovering));
         }
         let plan = match repeated? {
@@ -73,27 +87,64 @@ impl TrackedUpdate {
                 let warnings = own.find_by_request(derivation.alert.name, request).map(|first| first.warnings.to_vec());
                 Plan { request: request.clone(), warnings: warnings.unwrap_or_default() }
             }
-            None => derivation.create_plan(&mut View { own, engine }, request)?,
+            None => {
+                let mut plan = derivation.create_plan(&mut View { own, engine }, request)?;
+                if is_tentative {
+                    (plan.request.attributes, plan.request.has_tentative_attributes) =
+                        (request.attributes.clone(), true);
+                }
+                plan
+            }
         };
         let result = &mut *self.result.lock();
         result.warnings = plan.warnings.clone();
-        let mut status = accept_update(own, engine, now, plan, &self.alert)?;
+        let mut status = accept_update(own, engine, now, plan, &self.alert, is_tentative.then(|| derivation.clone()))?;
         if matches!(status.state, UpdateState::Failed(_)) {
             return Ok(status);
         }
-        result.is_accepted = true;
+        (result.is_accepted, result.tentative_id) = (true, is_tentative.then_some(status.outbox_id));
         // With this link, a cancellation fails if the revision does. A saved revision may be pruned.
         let revision_link = Link { id: status.outbox_id.to_id(), update: status.reference };
         let revision_link = (status.state != UpdateState::Saved).then_some(revision_link);
         for Cancellation { attributes, link } in derivation.list_cancellations(&mut View { own, engine })? {
             let (key_hash, links) = (KeyHash(rand::random()), revision_link.into_iter().chain(link).collect());
             let request = PublishRequest { key_hash, links, attributes, may_queue: true, ..PublishRequest::default() };
-            let cancellation = accept_update(own, engine, now, Plan { request, warnings: Vec::new() }, &None)?;
+            let cancellation = accept_update(own, engine, now, Plan { request, warnings: Vec::new() }, &None, None)?;
             result.cancellation_ids.push(cancellation.outbox_id);
             status.batch = status.batch.max(cancellation.batch);
         }
         Ok(status)
     }
+}
+
+impl Alerts {
+    /// Derives each tentative update from the complete index and the updates before it, and lets the engine sign it.
+    ///
+    /// The index counts as complete from the same step on, so no revision follows an update that is still tentative.
+    pub(super) fn complete_own(&self, engine: &mut Engine) -> Result<(), PublishError> {
+        let (own, mut result) = (&mut *self.0.own.lock(), Ok(()));
+        let tentative_ids = BTreeSet::from_iter(engine.list_tentative_updates());
+        for (order, mut update) in if tentative_ids.is_empty() { Vec::new() } else { own.take_unsaved() } {
+            if result.is_ok() && tentative_ids.contains(&update.outbox_id) {
+                result = settle_update(own, engine, &mut update);
+            }
+            own.insert_unsaved(order, update);
+        }
+        result?;
+        // The index lacks an update whose payload was unreadable.
+        engine.list_tentative_updates().into_iter().for_each(|id| engine.settle_attributes(id, None));
+        self.0.is_own_complete.send_replace(true);
+        Ok(())
+    }
+}
+
+fn settle_update(own: &OwnAlerts, engine: &mut Engine, update: &mut OwnUpdate) -> Result<(), PublishError> {
+    let Some(derivation) = &update.derivation else { return Ok(()) };
+    let request = PublishRequest { attributes: update.attributes.clone(), ..PublishRequest::default() };
+    let Plan { request, warnings } = derivation.create_plan(&mut View { own, engine }, &request)?;
+    engine.settle_attributes(update.outbox_id, Some(request.attributes.clone()));
+    (update.attributes, update.warnings, update.derivation) = (request.attributes, warnings.into(), None);
+    Ok(())
 }
 
 /// If `request` is a retry, returns a request that the engine answers with the earlier update.
@@ -115,6 +166,7 @@ fn accept_update(
     now: Now,
     Plan { request, warnings }: Plan,
     alert: &Option<AlertSummary>,
+    derivation: Option<Arc<Derivation>>,
 ) -> Result<UpdateStatus, PublishError> {
     // The request replaces a failed or deleted update with its key, and follows those that were accepted since.
     if let Some((order, update)) = own.find_unsaved(request.key_hash)
@@ -127,7 +179,7 @@ fn accept_update(
     if matches!(status.state, UpdateState::Queued | UpdateState::Pending)
         && let Some(update) = OwnUpdate::new(status.outbox_id, &attributes, alert.clone())
     {
-        own.insert_accepted(OwnUpdate { warnings: warnings.into(), ..update });
+        own.insert_accepted(OwnUpdate { warnings: warnings.into(), derivation, ..update });
     }
     Ok(status)
 }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use nuhaven_client::MAX_EXPANDED_SIZE;
+use nuhaven_client::{MAX_EXPANDED_SIZE, expand_payload};
 use nuhaven_formats::cap::AlertSummary;
-use nuhaven_formats::{CAP_MEDIA_TYPE, has_media_type};
+use nuhaven_formats::{CAP_MEDIA_TYPE, Document, has_media_type};
 use nuhaven_proto::engine::OutboxEntry;
-use nuhaven_proto::message::{OutboxId, PayloadEncoding};
+use nuhaven_proto::message::{AttributeValues, OutboxId, PayloadEncoding};
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::{
     CurrentState, Cursor, Delivery, Direction, Entry, EntryBody, Filter, ReadError, ReadOptions, Reader, StateSelection,
@@ -18,6 +19,7 @@ use tokio::time::timeout;
 use super::Alerts;
 use super::others::MAX_ALERT_COUNT;
 use super::own::{Order, OwnAlerts, OwnUpdate};
+use super::rules::Derivation;
 use crate::api::{ApiResult, expand_prefix, wait_until_durable};
 use crate::driver::Handle;
 
@@ -48,6 +50,11 @@ fn scan_prefix(
 
 fn scan_delivery(Delivery { header, payload, .. }: &Delivery, max_size: usize) -> Option<AlertSummary> {
     scan_prefix(payload.as_deref()?, header.content_type(), header.attribute_values().payload_encoding, max_size)
+}
+
+fn restore_derivation(payload: &[u8], content_type: &str, values: AttributeValues<'_>) -> Option<Derivation> {
+    let content = expand_payload(payload, values.payload_encoding).ok()?;
+    Derivation::from_queued(Document::parse(&content, content_type).ok()??, values)
 }
 
 fn convert_record(cursor: Cursor, delivery: &Delivery) -> Option<OwnUpdate> {
@@ -142,7 +149,8 @@ impl Follower {
             self.apply_own_records(progress).await?;
             if is_built(progress) {
                 own.lock().retain_unsaved(end, &outbox_ids);
-                self.alerts.0.is_own_complete.send_replace(true);
+                let alerts = self.alerts.clone();
+                self.handle.call(move |event_loop| alerts.complete_own(event_loop.engine())).await??;
             }
         }
         Ok(())
@@ -164,17 +172,33 @@ impl Follower {
     }
 
     async fn load_outbox(&self) -> ApiResult<()> {
-        let entries = self.handle.call(|event_loop| event_loop.engine().list_outbox()).await?;
+        let read = self
+            .handle
+            .call(|event_loop| (event_loop.engine().list_outbox(), event_loop.engine().list_tentative_updates()));
+        let (entries, tentative_ids) = read.await?;
+        let tentative_ids = BTreeSet::from_iter(tentative_ids);
         for (index, OutboxEntry { status, content_type, attributes, .. }) in entries.into_iter().enumerate() {
-            let mut alert = None;
+            let (mut alert, mut derivation) = (None, None);
+            let is_tentative = tentative_ids.contains(&status.outbox_id);
             if has_media_type(&content_type, CAP_MEDIA_TYPE) {
                 let read = self.handle.call(move |event_loop| event_loop.engine().read_outbox_entry(status.outbox_id));
                 let payload = read.await??.and_then(|(_, payload)| payload).unwrap_or_default();
-                let encoding = attributes.decode().payload_encoding;
-                alert = self.handle.read_log(move || scan_payload(&payload, &content_type, encoding)).await;
+                let attributes = attributes.clone();
+                let parse = self.handle.read_log(move || {
+                    let values = attributes.decode();
+                    let derivation =
+                        is_tentative.then(|| restore_derivation(&payload, &content_type, values)).flatten();
+                    (scan_payload(&payload, &content_type, values.payload_encoding), derivation.map(Arc::new))
+                });
+                (alert, derivation) = parse.await;
+            }
+            if is_tentative && derivation.is_none() {
+                self.handle
+                    .call(move |event_loop| event_loop.engine().settle_attributes(status.outbox_id, None))
+                    .await?;
             }
             if let Some(update) = OwnUpdate::new(status.outbox_id, &attributes, alert) {
-                self.alerts.0.own.lock().insert_unsaved(Order::Restored(index), update);
+                self.alerts.0.own.lock().insert_unsaved(Order::Restored(index), OwnUpdate { derivation, ..update });
             }
         }
         Ok(())

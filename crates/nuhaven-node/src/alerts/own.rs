@@ -1,12 +1,15 @@
 //! This member's alerts, and the updates that may be the latest of their subjects.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use jiff::Timestamp;
 use nuhaven_formats::cap::{AlertName, AlertSummary};
 use nuhaven_proto::engine::PublishRequest;
 use nuhaven_proto::message::{Attributes, Header, OutboxId};
 use nuhaven_proto::types::{KeyHash, MessageRef, Seq};
+
+use super::rules::Derivation;
 
 /// The updates of one subject apply in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +39,8 @@ pub struct OwnUpdate {
     pub alert: Option<AlertSummary>,
     /// Those of its request, for a retry at this process.
     pub warnings: Box<[String]>,
+    /// Present if `attributes` may be tentative. They then have only what is stated or follows from the alert alone.
+    pub derivation: Option<Arc<Derivation>>,
     /// The original, and the position of the cursor after its record. Otherwise only the engine knows the state.
     pub saved: Option<(MessageRef, u64)>,
 }
@@ -46,7 +51,7 @@ impl OwnUpdate {
         (alert.is_some() || attributes.decode().subject.is_some()).then(|| {
             // The argument may share the buffer of a whole message.
             let attributes = Attributes::new(attributes.iter()).expect("the attributes are valid");
-            Self { outbox_id, attributes, alert, warnings: Box::default(), saved: None }
+            Self { outbox_id, attributes, alert, warnings: Box::default(), derivation: None, saved: None }
         })
     }
 
@@ -196,15 +201,21 @@ impl OwnAlerts {
         Vec::from_iter(absent.map(|(&order, _)| order)).into_iter().for_each(|order| _ = self.remove_update(order));
     }
 
+    /// Removes the unsaved updates, and returns in order those that no saved one has replaced.
+    pub fn take_unsaved(&mut self) -> Vec<(Order, OwnUpdate)> {
+        let orders = Vec::from_iter(self.updates.range(FIRST_UNSAVED..).map(|(&order, _)| order));
+        let take_update = |order| {
+            let subject_hash = self.updates[&order].hash_subject();
+            let is_replaced = subject_hash.is_some_and(|hash| !self.by_subject.contains(&(hash, order)));
+            Some((order, self.remove_update(order).filter(|_| !is_replaced)?))
+        };
+        orders.into_iter().filter_map(take_update).collect()
+    }
+
     /// Replaces the saved updates by those of `saved`, and returns the previous ones.
     pub fn replace_saved(&mut self, saved: Self) -> Self {
         let mut previous = std::mem::replace(self, Self { accepted_count: self.accepted_count, ..saved });
-        for (order, update) in previous.updates.split_off(&FIRST_UNSAVED) {
-            let is_replaced = update.hash_subject().is_some_and(|hash| !previous.by_subject.contains(&(hash, order)));
-            if !is_replaced {
-                self.insert_unsaved(order, update);
-            }
-        }
+        previous.take_unsaved().into_iter().for_each(|(order, update)| self.insert_unsaved(order, update));
         previous
     }
 }

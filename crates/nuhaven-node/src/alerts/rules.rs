@@ -2,7 +2,7 @@
 
 use jiff::Timestamp;
 use nuhaven_formats::cap::{Alert, AlertName, AlertSummary};
-use nuhaven_formats::enclose_boxes;
+use nuhaven_formats::{Document, enclose_boxes};
 use nuhaven_proto::engine::{Engine, Link, PublishError, PublishRequest, UpdateState};
 use nuhaven_proto::message::{AttributeValues, Attributes, MAX_LINK_COUNT};
 
@@ -146,6 +146,27 @@ impl Derivation {
             dated_subject,
             is_recent,
         }
+    }
+
+    /// For an update that an earlier process has queued with `values`. Returns `None` if those cannot be tentative.
+    ///
+    /// The outbox does not say which attributes were stated, so one counts as derived if it follows from the alert.
+    pub(super) fn from_queued(document: Document, values: AttributeValues<'_>) -> Option<Self> {
+        let derived = document.derive_attributes();
+        let Document::Alert(alert) = document else { return None };
+        let stated = StatedFields {
+            subject: values.subject != derived.subject.as_deref(),
+            priority: values.priority != derived.priority,
+            bbox: values.bbox != derived.bbox,
+        };
+        // Its links are final.
+        let derivation = Self { references: Vec::new(), ..Self::new(&alert, stated, false) };
+        (derivation.can_be_tentative() && derivation.needs_history()).then_some(derivation)
+    }
+
+    /// Returns whether the history decides only the attributes. For a revision it also decides links and cancellations.
+    pub(super) fn can_be_tentative(&self) -> bool {
+        self.alert.revised_names.is_empty()
     }
 
     /// Returns whether the result can depend on what an earlier process of this member has published.

@@ -160,7 +160,7 @@ pub async fn finish_derivation(
     outcome: PublishOutcome,
     deadline: Instant,
 ) -> ApiResult<(UpdateStatus, Vec<String>)> {
-    let DerivationResult { warnings, is_accepted, cancellation_ids } = tracked.take_result();
+    let DerivationResult { warnings, is_accepted, cancellation_ids, .. } = tracked.take_result();
     let status = match outcome {
         PublishOutcome::Refused(_) | PublishOutcome::StorageFailed if is_accepted => {
             convert_outcome(api, outcome).map_err(create_cancellation_error)

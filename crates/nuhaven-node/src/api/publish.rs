@@ -155,6 +155,7 @@ impl UpdateInput {
             first_attempt_micros,
             may_queue,
             stated_hash,
+            has_tentative_attributes: false,
         };
         let legacy_request = legacy_attributes.map(|attributes| {
             Box::new(PublishRequest { content_type, attributes, stated_hash: None, ..request.clone() })

@@ -1,13 +1,13 @@
 //! CAP alerts and GeoJSON: `derive=true`, and the features of a message.
 
 use nuhaven_client::compress_payload;
-use nuhaven_client::types::{Delivery, Priority, Receipt};
+use nuhaven_client::types::{Delivery, MessageState, Priority, Receipt};
 use nuhaven_formats::{CAP_MEDIA_TYPE, GEOJSON_MEDIA_TYPE};
 use reqwest::blocking::RequestBuilder;
 use serde_json::Value;
 
 use crate::network::{Network, Node, RequestExt, wait_until};
-use crate::outbox::wait_for_outcome;
+use crate::outbox::{list_receipts, wait_for_outcome};
 
 pub const ALERT: &str = include_str!("../../../nuhaven-formats/tests/samples/flood.cap");
 pub const MAP: &str = include_str!("../../../nuhaven-formats/tests/samples/fire.geojson");
@@ -102,14 +102,23 @@ fn retry_repeats_the_update_although_a_referenced_alert_has_arrived() {
 fn chain_of_unsaved_revisions_has_one_subject() {
     let mut network = Network::start(2, |_| {});
     publish_alert(&network.nodes[0], ALERT, "");
+    // The first revision cites a message of an earlier roster version, so none is signed while the other node is stopped.
+    let cited_id = network.nodes[1].publish("cited");
+    network.nodes[0].wait_for_delivery(&cited_id);
     network.nodes[1].stop();
+    let roster = network.create_second_roster(|_| {});
+    network.nodes[0].request(reqwest::Method::PUT, "/v1/roster").body(roster).expect_status(200);
+    network.nodes[0].wait_for_status("/readyz", 503);
     let submit_revision = |node: &Node, index: usize| {
         let alert = create_revision(&format!("flood-{}", index + 1), "Update", &[&format!("flood-{index}")]);
-        let request = create_request(node, CAP_MEDIA_TYPE, alert, "queue=true&timeout_ms=0");
+        let link = if index == 1 { format!("&link={cited_id}") } else { String::new() };
+        let request = create_request(node, CAP_MEDIA_TYPE, alert, &format!("queue=true&timeout_ms=0{link}"));
         request.header("idempotency-key", index).send().unwrap().json::<Receipt>().unwrap().outbox_id
     };
     let mut ids: Vec<_> = (1..4).map(|index| submit_revision(&network.nodes[0], index)).collect();
     assert_eq!(submit_revision(&network.nodes[0], 2), ids[1]);
+    let states = Vec::from_iter(list_receipts(&network.nodes[0]).into_iter().map(|receipt| receipt.state));
+    assert_eq!(states, [MessageState::Queued; 3]);
     network.start_stopped_nodes();
     let node = &network.nodes[0];
     ids.extend((4..40).map(|index| submit_revision(node, index)));

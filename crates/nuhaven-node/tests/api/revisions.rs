@@ -119,11 +119,11 @@ fn merge_cancels_each_further_entry_with_its_priority_and_area() {
 }
 
 #[test]
-fn recovering_node_refuses_what_depends_on_its_history_and_queues_a_new_alert() {
+fn recovering_node_refuses_a_revision_and_queues_a_new_alert() {
     let mut network = start_recovering_node();
     let node = &network.nodes[0];
-    for alert in [&create_revision("flood-2", "Cancel", &["flood-1"]), ALERT] {
-        create_request(node, CAP_MEDIA_TYPE, alert, "queue=true").expect_problem(503, "recovering");
+    for (alert, query) in [(&*create_revision("flood-2", "Cancel", &["flood-1"]), "queue=true"), (ALERT, "")] {
+        create_request(node, CAP_MEDIA_TYPE, alert, query).expect_problem(503, "recovering");
     }
     let new_alert = ALERT.replace("2020-01-08T06:00:00+01:00", &jiff::Timestamp::now().to_string());
     let submit_alert =
@@ -142,6 +142,41 @@ fn recovering_node_refuses_what_depends_on_its_history_and_queues_a_new_alert() 
         (wait_for_outcome(&network.nodes[0], &id), list_subjects(&network.nodes[0])),
         (None, vec![SUBJECT.to_owned()])
     );
+}
+
+#[test]
+fn alert_that_is_queued_offline_gets_its_subject_from_the_complete_history() {
+    for (loses_disk, restarts_again) in [(false, false), (true, false), (true, true)] {
+        let mut network = Network::start(4, |_| {});
+        let (node, road) = (&network.nodes[0], ALERT.replace("flood-1", "road-1"));
+        publish_alert(node, ALERT, "");
+        publish_alert(node, &road, "subject=road");
+        let (update, _) = publish_alert(node, &create_revision("flood-2", "Update", &["flood-1"]), "");
+        network.nodes.iter().for_each(|node| node.wait_for_delivery(&update.id));
+        network.nodes.iter_mut().for_each(Node::stop);
+        if loses_disk {
+            network.nodes[0].file_system.remove_all_files();
+        }
+        network.nodes[0].start();
+        let alerts = [(ALERT, "superseded"), (&road, "current"), (&ALERT.replace("flood-1", "storm-1"), "new")];
+        let submit_alerts = |node: &Node, status| {
+            alerts
+                .map(|(alert, key)| create_keyed_request(node, alert, key, "queue=true").expect_json::<Receipt>(status))
+        };
+        let ids = submit_alerts(&network.nodes[0], 202).map(|receipt| receipt.outbox_id);
+        if restarts_again {
+            network.nodes[0].stop();
+            network.nodes[0].start();
+        }
+        network.start_stopped_nodes();
+        let node = &network.nodes[0];
+        ids.iter().for_each(|id| assert_eq!(wait_for_outcome(node, id), None));
+        assert_eq!(list_subjects(node), [SUBJECT, "road", "cap/ema@example.org/storm-1"]);
+        assert_eq!(node.get("/v1/state").read_deliveries().next().unwrap().id, update.id);
+        let receipts = submit_alerts(node, 201);
+        assert!(receipts[0].warnings.concat().contains("supersedes"), "{receipts:?}");
+        assert_eq!(receipts.map(|receipt| receipt.outbox_id), ids);
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::{
     Deletion, Engine, Event, ImportedUpdate, NodeState, OutboxEntry, PublishError, PublishRequest, UpdateStatus,
 };
 use crate::broadcast::Admission;
-use crate::message::{Header, Message, OutboxId};
+use crate::message::{Attributes, Header, Message, OutboxId};
 use crate::publisher::{Checked, Context, Publisher, estimate_idle_latency};
 use crate::relay::Spread;
 use crate::storage::{Gap, Record};
@@ -63,6 +63,16 @@ impl Engine {
         let checked = self
             .try_read(|engine| engine.run_publisher(|publisher, context| publisher.check_request(context, request)));
         Ok(!matches!(checked??, Checked::New(_)))
+    }
+
+    /// Lists the queued updates that wait for [`Self::settle_attributes`]. After a start, those are all with a `stated_hash`.
+    pub fn list_tentative_updates(&self) -> Vec<OutboxId> {
+        self.publisher.list_tentative_updates()
+    }
+
+    /// Lets an update with tentative attributes be signed, with `attributes` or else its present ones.
+    pub fn settle_attributes(&mut self, id: OutboxId, attributes: Option<Attributes>) {
+        self.publisher.settle_attributes(self.durability.log(), id, attributes);
     }
 
     /// Runs the lookups of a client's request. A read error fails them, where it would otherwise block the engine until

@@ -27,6 +27,8 @@ pub struct PublishRequest {
     /// If the node has derived `links` and `attributes` from its history, a hash of those that the client stated. The
     /// request digest covers it instead, so a retry matches whatever the node would derive by then.
     pub stated_hash: Option<[u8; 32]>,
+    /// The update is not signed before `Engine::settle_attributes`. It needs a `stated_hash`, so that its id stays.
+    pub has_tentative_attributes: bool,
 }
 
 impl From<Content> for PublishRequest {

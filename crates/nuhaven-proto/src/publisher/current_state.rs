@@ -1,4 +1,4 @@
-//! What the current state decides about an own update: whether it fits the share, and what its links may cite.
+//! What the current state decides about an own update: its derived attributes, whether it fits the share, and what its links may cite.
 
 use std::task::Poll;
 use std::time::Duration;
@@ -7,14 +7,38 @@ use super::api::FailureCause;
 use super::outbox::{Body, Number, Request};
 use super::{Context, Phase, Publisher};
 use crate::current_state::{OwnChange, ShareQuery, Stage};
-use crate::message::Header;
+use crate::durability::Log;
+use crate::message::{Attributes, Header, OutboxId};
 use crate::roster::RosterHistory;
 use crate::timeouts::STALL_TIMEOUT;
 use crate::types::Now;
 
 impl Publisher {
-    /// Decides whether `request` may be signed next. Only an update that may grow the state waits until that is complete.
+    /// Lists the queued updates that wait for [`Self::settle_attributes`].
+    pub fn list_tentative_updates(&self) -> Vec<OutboxId> {
+        let queued = self.outbox.iter_queued().map(|number| self.outbox.get(number));
+        let tentative =
+            queued.filter(|update| update.request().is_some_and(|request| request.has_tentative_attributes));
+        tentative.map(|update| update.outbox_id()).collect()
+    }
+
+    /// Lets the update `id` be signed, with `attributes` or else its present ones. It does nothing unless those are tentative.
+    pub fn settle_attributes(&mut self, log: &mut Log, id: OutboxId, attributes: Option<Attributes>) {
+        let Some(number) = self.find_in_outbox(id.to_id()) else { return };
+        let Some(request) = self.outbox.get(number).request().filter(|request| request.has_tentative_attributes) else {
+            return;
+        };
+        let attributes = attributes.unwrap_or_else(|| request.attributes.clone());
+        let body = Body::Unsigned(Box::new(Request { attributes, has_tentative_attributes: false, ..request.clone() }));
+        self.outbox.modify(log, number, |update| update.body = body);
+    }
+
+    /// Decides whether `request` may be signed next. Only an update that may grow the state, or whose attributes depend on
+    /// it, waits until that is complete.
     pub(super) fn poll_share(&self, context: &mut Context<'_>, request: &Request) -> Poll<Result<(), FailureCause>> {
+        if request.has_tentative_attributes {
+            return Poll::Pending;
+        }
         // Receivers remove expired entries by the update's timestamp.
         let now = Now { unix_micros: context.now.unix_micros.min(request.timestamp_micros), ..context.now };
         let change = OwnChange::new(request.attributes.decode(), request.payload_size, true);

@@ -93,6 +93,11 @@ pub(super) fn compute_stated_digest(
     add_payload_check(blake3::keyed_hash(&payload_digest, &stated_hash).as_bytes(), &payload_digest)
 }
 
+/// Returns whether the digest of `request` is from [`compute_stated_digest`].
+pub(super) fn has_stated_digest(Request { key_hash, digest, payload_hash, content_type, .. }: &Request) -> bool {
+    *digest == add_payload_check(digest, &compute_update_digest(*key_hash, *payload_hash, content_type, []))
+}
+
 /// Returns the first 8 bytes of `digest`, followed by their hash under `payload_digest`.
 fn add_payload_check(digest: &[u8], payload_digest: &[u8; 32]) -> RequestDigest {
     let check = blake3::keyed_hash(payload_digest, &digest[..8]);

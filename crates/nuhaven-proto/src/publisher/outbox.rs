@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::api::{FailureCause, Link, UpdateState};
+use super::keys::has_stated_digest;
 use crate::durability::{EntryKind, Log};
 use crate::message::{AttributeValues, Attributes, Header, Message, OutboxId, Priority, RequestDigest};
 use crate::recorded::RecordedUpdates;
@@ -32,6 +33,9 @@ pub struct Request {
     pub payload_hash: [u8; 32],
     pub timestamp_micros: u64,
     pub first_attempt_micros: Option<u64>,
+    /// It is not stored, so after a start it holds for every request whose attributes were derived from the history.
+    #[serde(skip)]
+    pub has_tentative_attributes: bool,
 }
 
 impl Request {
@@ -145,6 +149,9 @@ impl Outbox {
         let mut outbox = Self::default();
         for (number, mut update) in EntryKind::Update.decode_entries::<Update>(recovered) {
             update.is_saved = update.reference().is_some_and(|reference| recorded.is_below_end(reference.slot));
+            if let Body::Unsigned(request) = &mut update.body {
+                request.has_tentative_attributes = has_stated_digest(request);
+            }
             outbox.index_update(number, update);
         }
         let orphans = recovered.blob_keys.iter().filter(|key| !outbox.updates.contains_key(&key.number));

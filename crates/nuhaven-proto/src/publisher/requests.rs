@@ -294,6 +294,7 @@ pub(super) fn split_request(request: PublishRequest, timestamp_micros: u64) -> (
         payload,
         first_attempt_micros,
         stated_hash,
+        has_tentative_attributes,
         ..
     } = request;
     let (payload_hash, link_ids) = (blake3::hash(&payload).into(), Vec::from_iter(links.iter().map(|link| link.id)));
@@ -311,6 +312,7 @@ pub(super) fn split_request(request: PublishRequest, timestamp_micros: u64) -> (
         payload_hash,
         timestamp_micros,
         first_attempt_micros,
+        has_tentative_attributes,
     };
     (Box::new(request), payload)
 }
