@@ -6,10 +6,12 @@
 
 Six of seven nodes were backed up. The seventh then published more than its retention holds, and was backed up. After a restore of all, its new update stayed queued for 10 minutes. It then gave up its saved updates: it served the new entries and the six others the old ones, all as complete and without a problem. With backups of one age, the case passes.
 
+Since the fix of [O2](bug-O2-sender-is-blocked.md), the new update fails within 150 s in the same case. The states still differ, and all are served as complete.
+
 ## Cause
 
-By reading: only the sender reports the pruned range. That is below `feedback_threshold`, so no voter records a gap, and nobody can serve the updates that the sender's `Accept` names. `abandon_unstable` ends the wait after `ABANDON_TIMEOUT`. [B2](bug-B2-restored-range-stays-undecided.md) and [B4](bug-B4-restored-sender-trusts-its-base.md) follow from the same restore.
+By reading: only the sender reports the pruned range. That is below `feedback_threshold`, so no voter records a gap, and nobody can serve the updates that the sender's `Accept` names. `abandon_unstable` ends the wait. [B2](bug-B2-restored-range-stays-undecided.md) and [B4](bug-B4-restored-sender-trusts-its-base.md) follow from the same restore.
 
 ## Test
 
-`known_issue_b1_*` waits for 140 s, which covers the sender's second fence. It does not check the differing states after 10 minutes. `sender_publishes_after_all_nodes_are_restored_from_backups_of_one_age` is its control.
+`known_issue_b1_*` expects, within 140 s, the new update at all nodes and a gap at the six others. It does not query the states. `sender_publishes_after_all_nodes_are_restored_from_backups_of_one_age` is its control.

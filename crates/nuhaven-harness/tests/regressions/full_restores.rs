@@ -65,13 +65,14 @@ fn sender_publishes_after_all_nodes_are_restored_from_backups_of_one_age() {
 /// Only the sender reports the pruned updates, which is below `feedback_threshold`, so no voter records a gap.
 #[test]
 #[should_panic(expected = "known issue B1")]
-fn known_issue_b1_sender_with_the_newest_backup_cannot_publish_if_it_has_pruned_the_difference() {
+fn known_issue_b1_updates_that_only_the_newest_backup_has_pruned_get_no_gap_and_block_the_next_one() {
     let script = Script::new(7).with_retention(MAX_AGE_MS, &[]);
     let mut run = restore_all_nodes(script, &[&ALL_NODES[1..], &[SENDER]], 3);
     assert!(run.list_publications(SENDER).is_empty(), "precondition: the sender has pruned its updates");
     let is_delivered = is_next_update_delivered(&mut run, 2 * STALL_TIMEOUT_MS + RESTORE_TIMEOUT_MS);
     assert!(ALL_NODES.iter().all(|&node| run.is_ready(node)), "precondition: every recovery has ended");
-    assert!(is_delivered, "known issue B1");
+    let has_gaps = ALL_NODES[1..].iter().all(|&node| !run.list_gaps(node).is_empty());
+    assert!(is_delivered && has_gaps, "known issue B1: is_delivered {is_delivered}, has_gaps {has_gaps}");
 }
 
 /// The holder and the sender report an update as pruned, which gives the others a gap. The holder retains the
