@@ -290,6 +290,24 @@ mod tests {
     }
 
     #[test]
+    fn reports_count_only_from_a_quorum_of_the_committee() {
+        let (mut times, samples) = (StreamTimes::default(), Samples::new(&create_key(0), &create_roster(600)));
+        let position = StreamPosition { kind: StreamKind::Reports, ..create_position(1) };
+        let (committee, others): (Vec<Voter>, Vec<_>) =
+            samples.voters().iter().partition(|voter| voter.is_in_committee);
+        let thresholds = samples.current().thresholds;
+        let share = usize::from(thresholds.commit_threshold) * committee.len();
+        let expected_count = others.len() + share.div_ceil(thresholds.sample_size.into());
+        let has_quorum = |voter: &Voter| {
+            times.record_probe(Duration::ZERO, *voter);
+            times.record_reply(*voter, Duration::ZERO, position, position);
+            times.update_quorum_time(Duration::ZERO, MemberId(600), &samples, |_| Some(position)).is_some()
+        };
+        assert!(!others.is_empty(), "precondition: the committee is smaller than the sample");
+        assert_eq!(others.iter().chain(&committee).position(has_quorum), Some(expected_count - 1));
+    }
+
+    #[test]
     fn whole_merged_frame_is_as_recent_as_its_first_request() {
         let mut streams = TestStreams::new();
         streams.answer_probes(10, 0, 1);
