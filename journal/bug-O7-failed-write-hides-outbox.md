@@ -11,3 +11,5 @@
 **Test.** `deletion_on_a_full_disk_has_an_unknown_outcome_and_the_list_does_not_omit_its_update`.
 
 **Cost.** Such a node lists its outbox only after its restart.
+
+Three tests that interrupt each log operation listed the outbox after the fault. They now accept that error, and still compare every reported state after the restart.

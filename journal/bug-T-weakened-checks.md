@@ -81,3 +81,8 @@ The documented command at 830abc6, once, with an unsaturated recorder: 35,523 me
 - `totality_time` and `recovery_time`: the node with 16 MiB needed 10.3 s after a wipe, and was killed 5.01 s after a restore, before it was ready. That matches M19, and was not traced.
 - `sender_order`, 18 reports. The one that was traced is the case above: an update that was queued after a restore failed with `outcome_unknown` at the next start, and its client's retry
   followed newer updates. The node reported that failure, but the client never read it.
+
+## A precondition that depended on timing
+
+`oracle_accepts_every_complete_answer_while_nodes_fail_under_load` failed once because its returning node got no gap. It had waited for about 8 s, and for the pruning of one node.
+The likely cause is that a sender's outbox serves pruned updates until its next query for stability, every 10 s; that run was not traced. The test now waits for five nodes in turn, which takes at least 18 s.

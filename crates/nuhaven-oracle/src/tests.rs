@@ -492,6 +492,8 @@ fn stranded_update_excuses_only_the_senders_that_depend_on_it() {
         let (start, end, response) = (to_time(400), to_time(401), Response::Pending(Id([7; 32])));
         run.nodes[6].exchanges.push(Exchange { update: 3, links: Some(links), start, end, response });
     };
+    fixture.assert_mutation(&[Liveness], |run| add_pending_update(run, vec![run.messages[SECOND].id]));
+    fixture.end_ms = 90_000;
     fixture.assert_mutation(&[], |run| add_pending_update(run, vec![run.messages[SECOND].id]));
     fixture.assert_mutation(&[Liveness], |run| add_pending_update(run, vec![run.messages[FIRST].id]));
 }

@@ -474,8 +474,9 @@ fn oracle_accepts_every_complete_answer_while_nodes_fail_under_load() {
             readers.iter().for_each(check_node);
             stop_and_extend_retention(&mut readers[0]);
             let backup = readers[0].file_system.take_snapshot();
-            wait_for_pruning(&readers[7]);
-            wait_for_pruning(&readers[7]);
+            // A sender serves a pruned update until it learns that it is stable, for which it asks every 10 s. Each call
+            // takes at least the age limit of 3.6 s.
+            readers[3..].iter().for_each(wait_for_pruning);
             readers[0].start();
             check_node(&readers[0]);
             assert!(readers[0].get("/v1/deliveries").read_lines().any(|line| matches!(line, StreamLine::Gap(_))));

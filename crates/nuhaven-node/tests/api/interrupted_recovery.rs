@@ -5,7 +5,7 @@ use nuhaven_node::Hooks;
 
 use crate::history::{Incarnation, write_deliveries};
 use crate::network::{Network, Node, RequestExt, wait_until};
-use crate::outbox::{create_request, list_receipts, queue_update, read_sent_texts};
+use crate::outbox::{create_request, list_receipts, queue_update, read_sent_texts, try_list_receipts};
 
 /// Node 0 has the update "pending", has restarted alone, and has queued "queued". No node runs.
 fn create_network() -> Network {
@@ -42,7 +42,8 @@ fn wait_for_fault(node: &Node) -> bool {
     let is_running = node.wait_for_start();
     let has_failed = || !is_running || node.has_storage_failed();
     let has_new_record = || !node.get("/v1/deliveries").read_ids().is_empty();
-    let is_finished = || list_receipts(node).iter().all(|receipt| receipt.error.is_some());
+    let is_finished =
+        || try_list_receipts(node).is_some_and(|receipts| receipts.iter().all(|receipt| receipt.error.is_some()));
     wait_until("a fault or the final states", || has_failed() || (has_new_record() && is_finished()));
     has_failed()
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use nuhaven_client::Publication;
-use nuhaven_client::types::{Delivery, MessageState, Outbox, OutboxEntry, Receipt, Status};
+use nuhaven_client::types::{Delivery, MessageState, Outbox, OutboxEntry, Problem, Receipt, Status};
 use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
 
@@ -27,6 +27,17 @@ pub fn get_entry(node: &Node, id: &str) -> OutboxEntry {
 
 pub fn list_receipts(node: &Node) -> Vec<Receipt> {
     node.get("/v1/outbox").expect_json::<Outbox>(200).outbox.into_iter().map(|entry| entry.receipt).collect()
+}
+
+/// Returns `None` if storage has failed during a change of the outbox.
+pub fn try_list_receipts(node: &Node) -> Option<Vec<Receipt>> {
+    let response = node.get("/v1/outbox").send().unwrap();
+    if response.status() == 503 {
+        assert_eq!(response.json::<Problem>().unwrap().code, "storage_failed");
+        return None;
+    }
+    let outbox: Outbox = response.error_for_status().unwrap().json().unwrap();
+    Some(outbox.outbox.into_iter().map(|entry| entry.receipt).collect())
 }
 
 pub fn read_texts(node: &Node) -> Vec<String> {

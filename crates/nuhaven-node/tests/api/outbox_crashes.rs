@@ -13,7 +13,9 @@ use nuhaven_store::MemoryFileSystem;
 use reqwest::{Method, blocking::RequestBuilder};
 
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, wait_until};
-use crate::outbox::{create_delete_request, create_request, get_entry, list_receipts, read_messages};
+use crate::outbox::{
+    create_delete_request, create_request, get_entry, list_receipts, read_messages, try_list_receipts,
+};
 
 const THREAD_COUNT: usize = 4;
 /// Above the size that the log writes to its journal.
@@ -75,7 +77,7 @@ impl Run {
     /// Restarts the sender if its storage has failed.
     fn poll_sender(&mut self) {
         let has_failed = self.sender().has_storage_failed();
-        list_receipts(self.sender()).into_iter().for_each(|receipt| self.record_receipt(receipt));
+        try_list_receipts(self.sender()).into_iter().flatten().for_each(|receipt| self.record_receipt(receipt));
         if has_failed {
             create_request(self.sender(), "refused", "").expect_problem(503, "storage_failed");
             self.recover_from_fault();
