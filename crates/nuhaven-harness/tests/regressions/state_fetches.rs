@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use nuhaven_harness::scenario::Operation::{Restart, Wipe};
-use nuhaven_proto::engine::{Link, PublishRequest};
+use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
+use nuhaven_proto::engine::{FailureCause, Link, PublishRequest};
 use nuhaven_proto::message::{AttributeValues, Content};
+use nuhaven_proto::types::Class;
+use nuhaven_proto::wire;
 
-use crate::script::{Script, TOTALITY_MS, contains_bytes, create_content};
+use crate::script::{STALL_TIMEOUT_MS, Script, TOTALITY_MS, contains_bytes, create_content};
 
 fn create_entry(text: &str, cancel: bool) -> Content {
     let attributes =
@@ -41,4 +43,31 @@ fn queued_cancellation_of_a_fetched_entry_does_not_wait_for_the_entries_of_other
     run.run_for(3 * TOTALITY_MS);
     assert!(has_dropped_entry.load(Ordering::Relaxed), "precondition: the sender fetches the other entry");
     assert!(run.iter_deliveries(other_sender).any(|delivery| delivery.header.links().eq([closure])));
+}
+
+/// The update first waits for a fence, and then for its attributes, which depend on the state.
+#[test]
+fn wait_for_the_state_has_its_own_timeout() {
+    let sender = 0;
+    for (state_wait_ms, expected) in [(1000, &[][..]), (STALL_TIMEOUT_MS + 2000, &[FailureCause::StateIncomplete])] {
+        let mut script = Script::new(7);
+        script.options.state = true;
+        let mut run = script.start_run();
+        run.drop_packets(&[sender], |packet| {
+            packet.class == Class::Control
+                && matches!(wire::Packet::decode(&packet.bytes), Some(wire::Packet::Fence(_)))
+        });
+        run.apply_operations(&[Kill, Restart], &[sender]);
+        let request =
+            PublishRequest { may_queue: true, has_tentative_attributes: true, ..create_entry("closed", false).into() };
+        let outbox_id = run.publish_request(sender, request).unwrap().outbox_id;
+        run.run_for(STALL_TIMEOUT_MS + TOTALITY_MS);
+        run.pass_all_packets();
+        run.wait_until(STALL_TIMEOUT_MS, 100, |run| run.simulation.get_engine(sender).is_history_known());
+        run.run_for(state_wait_ms);
+        run.simulation.get_engine(sender).settle_attributes(outbox_id, None);
+        run.run_for(TOTALITY_MS);
+        assert_eq!(run.list_failure_causes(sender), expected);
+        assert_eq!(run.list_updates(1).len(), 1 - expected.len());
+    }
 }

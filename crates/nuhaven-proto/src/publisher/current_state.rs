@@ -59,9 +59,19 @@ impl Publisher {
         Poll::Ready(result.map_err(|_| FailureCause::StateFull))
     }
 
-    /// Continues the wait for the state of an update that was accepted at `accepted_at` on the voting clock, or ends it.
-    pub(super) fn limit_state_wait<T>(&self, accepted_at: Duration) -> Result<Option<T>, FailureCause> {
-        if self.voting_time < accepted_at + STALL_TIMEOUT { Ok(None) } else { Err(FailureCause::StateIncomplete) }
+    /// Continues or ends an update's wait for the state, for which the queue has waited since `start`. Both times are on the
+    /// voting clock. Time that the update has spent behind others, or behind a fence, does not count.
+    pub(super) fn limit_state_wait<T>(
+        &mut self,
+        start: Duration,
+        accepted_at: Duration,
+    ) -> Result<Option<T>, FailureCause> {
+        self.state_wait_start = Some(start);
+        if self.voting_time < start.max(accepted_at) + STALL_TIMEOUT {
+            Ok(None)
+        } else {
+            Err(FailureCause::StateIncomplete)
+        }
     }
 
     /// Resolves the links of a queued update to entries whose records are pruned. Returns whether it has found one, unless

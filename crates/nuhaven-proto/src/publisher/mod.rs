@@ -137,6 +137,8 @@ pub struct Publisher {
 
     /// The *voting clock*: for how long a quorum has voted since the start.
     voting_time: Duration,
+    /// The `voting_time` since which each pass over the queue has waited for the current state.
+    state_wait_start: Option<Duration>,
     maintained_at: Duration,
     stall: Stall,
     /// The last roster version in which this process has given up its updates, or 0.
@@ -190,6 +192,7 @@ impl Publisher {
             queried_slots: Vec::new(),
             queried_at: now,
             voting_time: Duration::ZERO,
+            state_wait_start: None,
             maintained_at: now,
             stall: Stall::default(),
             abandoned_version: 0,

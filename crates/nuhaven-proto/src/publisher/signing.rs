@@ -80,16 +80,17 @@ impl Publisher {
         if !self.can_sign(context) || self.outbox.iter_queued().next().is_none() {
             self.awaited_links.clear();
         }
+        let state_wait_start = self.state_wait_start.take().unwrap_or(self.voting_time);
         for _ in 0..MAX_SIGNATURES_PER_PASS {
             let mut numbers = self.outbox.list_next_to_sign().into_iter().flatten();
-            if !numbers.any(|number| self.can_sign(context) && self.try_sign(context, number)) {
+            if !numbers.any(|number| self.can_sign(context) && self.try_sign(context, number, state_wait_start)) {
                 return;
             }
         }
     }
 
     /// Signs or fails a queued update. Returns false if it must wait for a link or for the current state.
-    fn try_sign(&mut self, context: &mut Context<'_>, number: Number) -> bool {
+    fn try_sign(&mut self, context: &mut Context<'_>, number: Number, state_wait_start: Duration) -> bool {
         let update = self.outbox.get(number);
         let (mut request, accepted_at) = (update.request().expect("it is queued").clone(), update.accepted_at);
         let unknown_link = self.resolve_links(context.log, context.recorded, &mut request.links);
@@ -99,12 +100,12 @@ impl Publisher {
             // It may name an update that this node has yet to get back from its peers.
             Some(_) if !self.is_history_known || context.is_recovering => return false,
             Some(id) => match self.poll_entry_links(context, number) {
-                Poll::Pending => self.limit_state_wait(accepted_at.unwrap_or_default()),
+                Poll::Pending => self.limit_state_wait(state_wait_start, accepted_at.unwrap_or_default()),
                 Poll::Ready(true) => return true,
                 Poll::Ready(false) => Err(FailureCause::UnknownLink(id)),
             },
             None => match self.poll_share(context, &request) {
-                Poll::Pending => self.limit_state_wait(accepted_at.unwrap_or_default()),
+                Poll::Pending => self.limit_state_wait(state_wait_start, accepted_at.unwrap_or_default()),
                 Poll::Ready(result) => {
                     result.and_then(|()| self.poll_links(context, &request, Some(accepted_at.unwrap_or_default())))
                 }
