@@ -24,7 +24,8 @@ Attributes come from a generator of their own, so a seed keeps its faults. The m
 | A reply to a pruned entry was refused for good | The simulator was wrong. The HTTP API resolves such a link before it calls the engine |
 | A gap although a member "retained" the update | Its only copy had a flipped bit. The oracle does not know which message is damaged, and is unchanged, so such a seed still fails |
 
-None was a fault of the rewritten state. The rule has not run against release 0.9.0, whose store has another interface.
+None of these was a fault of the product. The next 1,000 found [one](bug-C9-long-queued-update-fails-at-once.md). The totality rule also needed [its old reading](bug-C3-gap-omits-carried-updates.md#checks) of gaps for untrusted keys.
+The rule has not run against release 0.9.0, whose store has another interface.
 
 ## Not covered
 

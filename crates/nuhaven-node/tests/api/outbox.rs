@@ -273,6 +273,23 @@ fn earlier_of_two_hosts_with_one_key_is_fenced_and_does_not_displace_the_later_o
 }
 
 #[test]
+fn earlier_of_two_hosts_with_one_key_is_fenced_while_a_voter_is_down() {
+    for voter_count in [4, 5] {
+        let mut network = Network::start(voter_count, |_| {});
+        publish_text(&network.nodes[0], "first host");
+        network.nodes[1].stop();
+        let mut second = network.nodes[0].create_second_host();
+        second.start();
+        wait_until("the problem `fenced`", || {
+            let Status { problems, .. } = network.nodes[0].get("/v1/status").expect_json(200);
+            problems.iter().any(|problem| problem.kind == "fenced")
+        });
+        second.wait_for_status("/readyz", 200);
+        publish_text(&second, "second host");
+    }
+}
+
+#[test]
 fn failed_queued_update_is_a_problem_until_it_is_deleted() {
     let mut network = start_recovering_node();
     let receipt: Receipt = create_request(&network.nodes[0], "reply", &format!("link={UNKNOWN_ID}")).expect_json(202);

@@ -77,7 +77,9 @@ impl Run {
     /// Restarts the sender if its storage has failed.
     fn poll_sender(&mut self) {
         let has_failed = self.sender().has_storage_failed();
-        try_list_receipts(self.sender()).into_iter().flatten().for_each(|receipt| self.record_receipt(receipt));
+        let receipts = try_list_receipts(self.sender());
+        assert!(receipts.is_some() || self.sender().has_storage_failed(), "the list is refused without a failure");
+        receipts.into_iter().flatten().for_each(|receipt| self.record_receipt(receipt));
         if has_failed {
             create_request(self.sender(), "refused", "").expect_problem(503, "storage_failed");
             self.recover_from_fault();

@@ -245,8 +245,8 @@ impl Publisher {
 
     /// Handles the term that `voter` has promised while it hears two processes with this key.
     ///
-    /// Once a quorum has promised this process's term, the other members and the liars are fewer than `commit_threshold`. So
-    /// that many higher promises show a later process, even if it has published nothing.
+    /// Once a quorum has promised this process's term, only the other members and the liars can state a higher one. More
+    /// higher promises than that show a later process, even if it has published nothing.
     pub fn handle_promised_term(&mut self, samples: &Samples, voter: MemberId, term: u32) {
         let is_higher = self.state.prepare.is_some_and(|prepare| term > prepare.request.term);
         if !is_higher || !matches!(self.phase, Phase::Signing(_) | Phase::Fenced) {
@@ -254,7 +254,12 @@ impl Publisher {
         }
         self.superseding_voters.insert(voter);
         self.superseding_voters.retain(|&voter| samples.get_voter(voter).is_some());
-        if !self.is_displaced && self.superseding_voters.len() >= samples.current().thresholds.commit_threshold.into() {
+        // `commit_threshold` exceeds that number too, and is the lower one in large samples.
+        let thresholds = samples.current().thresholds;
+        let other_count = usize::from(thresholds.sample_size).saturating_sub(thresholds.get_quorum_size());
+        let required_count =
+            (other_count + usize::from(thresholds.feedback_threshold)).min(thresholds.commit_threshold.into());
+        if !self.is_displaced && self.superseding_voters.len() >= required_count {
             self.is_displaced = true;
             self.stop_signing();
         }
