@@ -107,7 +107,7 @@ impl Connector {
         }
         self.attempt_count += 1;
         self.last_attempt_time = context.now;
-        self.next_attempt_time = context.now + Duration::from_millis(timeout);
+        self.next_attempt_time = context.now + Duration::from_millis(timeout) + context.get_response_margin();
         if self.initiator.is_none() {
             context.key_exchange_count += 1;
             self.initiator =

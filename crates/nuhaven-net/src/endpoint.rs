@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::{cmp::Reverse, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use nuhaven_proto::hop_delay::TransportDelays;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::prefetch::prefetch_value;
 use nuhaven_proto::roster::{MAX_MEMBER_COUNT, Roster};
@@ -111,6 +112,14 @@ impl Endpoint {
             // Schedules `close_time`.
             self.table.update_peer(id, |_, _| ());
         }
+    }
+
+    /// Extends the timeouts and the pacer's credit, so that the queues of an overloaded network cause no further work.
+    pub fn set_delays(&mut self, delays: TransportDelays) {
+        let PeerTable { context, scheduler, uplink, .. } = &mut self.table;
+        context.delays = delays;
+        scheduler.send_margin = context.get_send_margin();
+        uplink.iter_mut().for_each(|uplink| uplink.send_margin = context.get_send_margin());
     }
 
     /// Sets whether a host that the roster does not list can offer a newer roster. A node needs that only while it lacks

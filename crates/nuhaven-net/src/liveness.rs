@@ -32,6 +32,8 @@ pub struct Liveness {
     pub round_trip_time: Duration,
     /// The time since which a request has been outstanding and no report has arrived.
     pub unanswered_since: Option<Duration>,
+    /// The last value of [`crate::context::Context::get_response_margin`]. It extends each timeout and interval.
+    pub margin: Duration,
     state: State,
     last_request_nonce: u32,
     last_request_time: Duration,
@@ -53,21 +55,26 @@ impl Liveness {
     }
 
     pub fn get_unresponsive_time(&self) -> Option<Duration> {
-        self.unanswered_since.map(|time| time + RESPONSE_TIMEOUT + self.round_trip_time)
+        self.unanswered_since.map(|time| time + self.get_response_timeout())
+    }
+
+    fn get_response_timeout(&self) -> Duration {
+        RESPONSE_TIMEOUT + self.round_trip_time + self.margin * 2
     }
 
     pub fn get_peer_timeout(&self) -> Duration {
-        PEER_TIMEOUT + self.round_trip_time * 2
+        PEER_TIMEOUT + self.round_trip_time * 2 + self.margin * 4
     }
 
     /// Returns whether unacknowledged traffic is to request a report. `is_uncertain` selects the short interval.
     pub fn is_check_due(&self, now: Duration, is_uncertain: bool) -> bool {
-        now >= self.last_activity_time + if is_uncertain { MIN_CHECK_INTERVAL } else { MAX_CHECK_INTERVAL }
+        now >= self.last_activity_time
+            + if is_uncertain { MIN_CHECK_INTERVAL + self.margin } else { MAX_CHECK_INTERVAL }
     }
 
     /// Returns whether a received datagram may cause a probe.
     pub fn is_probe_allowed(&self, now: Duration) -> bool {
-        now >= self.last_activity_time + RETRY_INTERVAL
+        now >= self.last_activity_time + RETRY_INTERVAL + self.margin
     }
 
     pub fn record_request(&mut self, now: Duration, nonce: u32) {
@@ -109,7 +116,7 @@ impl Liveness {
     pub fn get_retry_time(&self, is_urgent: bool) -> Option<Duration> {
         let is_repeated = self.unanswered_since.filter(|_| !self.is_timed_out())? < self.last_request_time;
         let delay = if is_urgent || is_repeated { Duration::ZERO } else { self.round_trip_time };
-        Some(self.last_activity_time + RETRY_INTERVAL + delay)
+        Some(self.last_activity_time + RETRY_INTERVAL + delay + self.margin)
     }
 
     pub fn next_deadline(&self, is_urgent: bool) -> Option<Duration> {
@@ -122,7 +129,7 @@ impl Liveness {
         self.state = state;
         if state == State::Unresponsive {
             // If this process was paused, the peer still gets the rest of its timeout to answer a repeated request.
-            self.unanswered_since = Some(now - RESPONSE_TIMEOUT - self.round_trip_time);
+            self.unanswered_since = Some(now - self.get_response_timeout());
         }
         state == State::TimedOut
     }

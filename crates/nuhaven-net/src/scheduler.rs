@@ -34,6 +34,8 @@ pub struct Scheduler {
     /// Negative after a turn that exceeded the balance.
     tokens: f64,
     refill_time: Duration,
+    /// The bucket holds this much more transmission time, since a process that lacks CPU flushes that much later.
+    pub send_margin: Duration,
     /// True if the last flush ran out of tokens. A turn then sends one sequenced lane, and otherwise packs all of them.
     pub is_saturated: bool,
     /// During a pause, the time from which the sequenced lanes may send their next datagram.
@@ -76,6 +78,7 @@ impl Scheduler {
             bytes_per_second: bytes_per_second.map(|rate| rate as f64),
             tokens: MAX_FLUSH_BYTES,
             refill_time: Duration::ZERO,
+            send_margin: Duration::ZERO,
             is_saturated: false,
             pause_end: None,
             max_quantum: MAX_QUANTUM,
@@ -104,6 +107,7 @@ impl Scheduler {
         }
         let elapsed = now.saturating_sub(self.refill_time).as_secs_f64();
         let burst_seconds = if self.is_saturated { SATURATED_BURST_SECONDS } else { BURST_SECONDS };
+        let burst_seconds = burst_seconds + self.send_margin.as_secs_f64();
         let refill = |rate: f64| (self.tokens + elapsed * rate).min(burst_seconds * rate);
         self.tokens = self.bytes_per_second.map_or(f64::INFINITY, refill).min(MAX_FLUSH_BYTES);
         self.refill_time = now;

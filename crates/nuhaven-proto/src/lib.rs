@@ -16,6 +16,7 @@ mod fence;
 mod flow;
 pub mod frontier;
 mod history;
+pub mod hop_delay;
 pub mod keys;
 mod member_table;
 pub mod message;

@@ -79,7 +79,12 @@ pub fn publish_incarnation(context: &mut Context) {
 /// Returns a request for a whole state, and for the tags that make every later frame the largest.
 fn create_frame_request(context: &mut Context, kind: StreamKind) -> Packet {
     let since = StreamPosition { kind, ..StreamPosition::default() };
-    Packet::FrameRequest(FrameRequest { since, tag_seed: context.rng.random(), tag_size: TagSize::Long })
+    Packet::FrameRequest(FrameRequest {
+        since,
+        tag_seed: context.rng.random(),
+        tag_size: TagSize::Long,
+        accepts_hop_delay: true,
+    })
 }
 
 /// Asks a member for its votes, whether or not it is in this node's sample, and claims to have restarted.

@@ -271,6 +271,7 @@ impl Node {
                 self.meter.record_control_packet(bytes.len());
             }
         }
+        process.endpoint.set_delays(process.protocol.engine().get_transport_delays());
         process.endpoint.send_all(Duration::from_nanos(time), transmits);
         self.meter.record_work(Work::SentGroups, self.interface.drain_socket(time, &environment.network));
     }

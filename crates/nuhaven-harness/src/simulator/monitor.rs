@@ -304,6 +304,7 @@ impl Monitor {
         if !is_merged && position == *last_position {
             let mut expected = last_body.clone();
             key.append_tags(last_ids, &mut expected);
+            Frame::peek_hop_delay(bytes).inspect(|&delay| Frame::append_hop_delay(&mut expected, 0, delay));
             if bytes != expected {
                 self.add_violation(Promise::Consistency, format_args!("sent two different frames at {position:?}"));
             }
@@ -314,8 +315,12 @@ impl Monitor {
                 let ids = self.check_frame_votes(&mut stream.tips, &frame, &key);
                 stream.position = position;
                 if !is_merged {
-                    let body_size = bytes.len() - frame.tags.len() * key.size().byte_count();
-                    stream.last_frame = (position, bytes[..body_size].to_vec(), ids);
+                    let suffix_size =
+                        frame.tags.len() * key.size().byte_count() + usize::from(frame.hop_delay.is_some());
+                    let mut body = bytes[..bytes.len() - suffix_size].to_vec();
+                    // Without the flag of `hop_delay`, which only some subscribers get.
+                    body[0] = position.kind as u8;
+                    stream.last_frame = (position, body, ids);
                 }
             } else {
                 frame.steps = Default::default();

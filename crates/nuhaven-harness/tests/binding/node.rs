@@ -125,7 +125,7 @@ impl Node {
     /// Sends `frame`, with a tag of `tip` for each chain, from the voters at `ranks`. Returns the number of deliveries.
     pub fn send_frame(&mut self, ranks: impl IntoIterator<Item = usize>, frame: &Frame, tip: &Message) -> usize {
         for voter in ranks.into_iter().map_while(|rank| self.voters.get(rank)) {
-            let FrameRequest { since, tag_seed, tag_size } = self.requests[voter];
+            let FrameRequest { since, tag_seed, tag_size, .. } = self.requests[voter];
             self.positions.retain(|member, position| member != voter || position.kind == since.kind);
             let position =
                 self.positions.entry(*voter).or_insert(StreamPosition { stream: since.stream + 1, number: 0, ..since });

@@ -254,6 +254,7 @@ impl Session {
         if let Some((report, lost_ranges)) = self.receiver.poll_report(now) {
             self.channel.send_datagram(context, wire::REPORT, false, |output| report.write_to(output, lost_ranges));
         }
+        self.channel.liveness.margin = context.get_response_margin();
         if context.is_uplink_draining {
             self.channel.liveness.postpone_timeout(now);
         }

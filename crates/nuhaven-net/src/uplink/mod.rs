@@ -72,6 +72,8 @@ pub struct UplinkEstimator {
     configured_rate: u64,
     /// Set while the uplink is slower than `configured_rate`.
     pub reduced_rate: Option<u64>,
+    /// A process that lacks CPU delays its own requests by up to this time, which says nothing about its uplink.
+    pub send_margin: Duration,
     phase: Phase,
     /// Repaired packets wait, so that the uplink's queue drains and drops no part of a train.
     pub is_pausing: bool,
@@ -134,6 +136,7 @@ impl UplinkEstimator {
         Self {
             configured_rate,
             reduced_rate: None,
+            send_margin: Duration::ZERO,
             phase: Phase::Monitoring,
             is_pausing: false,
             has_result: false,
@@ -221,7 +224,7 @@ impl UplinkEstimator {
         witness.unanswered_count = 0;
         match mark {
             TimingMark::Round => {
-                witness.queue_delay = delay.duration_since(base_delay);
+                witness.queue_delay = delay.duration_since(base_delay).saturating_sub(self.send_margin);
                 let is_late = witness.queue_delay > MAX_QUEUE_DELAY;
                 witness.late_count = if is_late { witness.late_count.saturating_add(1) } else { 0 };
                 let queue_delay = witness.queue_delay;
@@ -299,6 +302,7 @@ impl UplinkEstimator {
 
     /// Returns the pacing rate, or `None` if `spread` shows no limit below the configured rate.
     fn compute_rate(&self, spread: Duration) -> Option<u64> {
+        let spread = spread.saturating_sub(self.send_margin);
         let rate = self.train.wire_size as f64 / spread.as_secs_f64();
         (spread >= MIN_SPREAD / 2 && rate < self.configured_rate as f64)
             .then(|| Config::MIN_UPLINK_BYTES_PER_SECOND.max((rate * PACING_SHARE) as u64))

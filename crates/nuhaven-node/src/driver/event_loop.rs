@@ -241,6 +241,7 @@ impl EventLoop {
                 self.shared.roster.send_replace(roster.clone());
             }
         }
+        self.endpoint.set_delays(self.protocol.engine().get_transport_delays());
         self.endpoint.send_all(self.clock.get_uptime(), &mut self.output.transmits);
         for event in self.output.events.drain(..) {
             self.publish_requests.handle_event(self.protocol.engine(), &event);

@@ -7,6 +7,7 @@ use super::membership::is_in_history;
 use super::{Engine, NodeState};
 use crate::broadcast::{Broadcast, Permission};
 use crate::flow::Allowances;
+use crate::hop_delay::{Hops, TransportDelays};
 use crate::message::Header;
 use crate::repair::Queries;
 use crate::sample::Voter;
@@ -172,16 +173,45 @@ impl Engine {
         }
     }
 
-    pub(super) fn update_mode(&mut self) {
+    /// Call it before each batch. `frame_delay` is the transit delay of the latest frames.
+    pub(super) fn update_hop_delay(&mut self, frame_delay: Duration, is_maintenance_due: bool) {
+        let (now, samples) = (self.now.monotonic, self.broadcast.samples());
+        let lateness = now.saturating_sub(self.timers.batch_deadline);
+        self.hop_delays.record_batch(now, lateness, frame_delay, self.durability.get_sync_delay(now));
+        self.announcer.hop_delay = self.hop_delays.own_delay();
+        if is_maintenance_due {
+            let is_following = self.following.is_following();
+            let voters = samples.voters().iter().copied().filter(|voter| voter.is_in_committee || !is_following);
+            let quorum_size = match is_following {
+                true => samples.get_committee_quorum_size(),
+                false => samples.current().thresholds.commit_threshold.into(),
+            };
+            self.limits.hop_delay = self.hop_delays.update_estimate(now, voters, quorum_size);
+            self.liveness.hop_delay = self.limits.hop_delay;
+            self.following.hop_delay = self.limits.hop_delay;
+            self.publisher.hop_delay = self.limits.hop_delay;
+        }
+    }
+
+    /// The transport needs them before each of its flushes.
+    pub fn get_transport_delays(&self) -> TransportDelays {
+        self.hop_delays.get_transport_delays()
+    }
+
+    /// Returns the time within which the median member answers a request.
+    pub(super) fn get_response_time(&self) -> Duration {
+        self.liveness.median_round_trip_time() + self.limits.hop_delay.get_margin(Hops::RoundTrip)
+    }
+
+    pub(super) fn update_mode(&mut self, frame_delay: Duration) {
         let (now, was_following) = (self.now.monotonic, self.following.is_following());
         // Following would not shorten the wait for pruned history.
         let awaited_count = if self.searches.is_idle() { 0 } else { self.broadcast.count_messages_awaiting_pruned() };
         let delivered_count = self.announcer.delivered_count + awaited_count;
         let reported_count = self.subscriptions.get_reported_count(self.broadcast.samples()).max(delivered_count);
-        let honest_count = self.get_min_honest_count();
         self.following.set_transit_delay(
             now,
-            self.transit_delays.compute_delay(now, honest_count.into()),
+            frame_delay,
             self.counters.pushed_messages + self.counters.pulled_messages,
         );
         let progress = Progress { pushed_count: self.counters.pushed_messages, reported_count, delivered_count };
@@ -266,7 +296,7 @@ impl Engine {
             let claimed_tips = recovery.get_claimed_tips(round, || self.list_claimed_tips());
             self.add_vote_hints(claimed_tips, &mut hints);
         }
-        let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;
+        let response_time = 2 * self.get_response_time() + 4 * self.limits.batch_interval;
         recovery
             .poll_hints(self.now.monotonic, response_time, round, hints)
             .map(|hints| self.pull_hints(hints))

@@ -170,7 +170,7 @@ impl Engine {
     }
 
     pub(super) fn maintain_fence(&mut self) {
-        let (now, round_trip_time) = (self.now.monotonic, self.liveness.median_round_trip_time());
+        let (now, round_trip_time) = (self.now.monotonic, self.get_response_time());
         if self.publisher.is_preparing() {
             self.count_promises();
         } else if self.proposer.has_accept_quorum() {
@@ -229,7 +229,7 @@ impl Engine {
 
     /// Asks some of the given members for each own message, if that is due.
     fn pull_missing<'a>(&mut self, sources: impl IntoIterator<Item = (MessageRef, &'a [MemberId])>) {
-        if self.proposer.try_start_pulls(self.now.monotonic, self.liveness.median_round_trip_time()) {
+        if self.proposer.try_start_pulls(self.now.monotonic, self.get_response_time()) {
             for (missing, members) in sources {
                 for member in Vec::from_iter(members.sample(&mut self.rng, PULL_SOURCE_COUNT).copied()) {
                     self.pull_with_ancestors(member, missing);

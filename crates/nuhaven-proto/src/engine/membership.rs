@@ -233,7 +233,8 @@ impl Engine {
         }
         tracing::info!(version = roster.version, "applied a new roster");
         self.output.events.push(Event::RosterChanged(roster.clone()));
-        self.limits = Limits::new(&self.settings, &roster);
+        let previous_limits = std::mem::replace(&mut self.limits, Limits::new(&self.settings, &roster));
+        self.limits.hop_delay = previous_limits.hop_delay;
         self.apply_limits();
         self.apply_role();
         self.frame_requests.retain(|&member, _| previous.get_role(member) == roster.get_role(member));

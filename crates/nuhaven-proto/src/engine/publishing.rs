@@ -269,7 +269,7 @@ impl Engine {
             return;
         }
         let (now, round_trip_time) = (self.now.monotonic, self.liveness.median_round_trip_time());
-        let timeout = MIN_RETRY_TIMEOUT + 2 * (round_trip_time + self.limits.vote_interval) + 2 * self.get_push_slack();
+        let timeout = MIN_RETRY_TIMEOUT + 2 * (round_trip_time + self.limits.vote_interval);
         // Liars can echo to the sender alone, and members that have echoed can lose the message.
         let is_uncommitted = |head: &MessageRef| head.slot.index() >= self.broadcast.get_ends(head.slot).committed;
         let overdue = self.publisher.find_overdue(now).filter(is_uncommitted);
@@ -281,7 +281,8 @@ impl Engine {
         };
         let first_queued = self.relay.get_first_queued_slot().map(|slot| slot.seq);
         overdue.into_iter().for_each(|head| self.relay.injector.insert_overdue(head));
-        let mut retries = self.relay.injector.list_retries(now, timeout, first_queued, get_spread).into_iter();
+        let mut retries =
+            self.relay.injector.list_retries(now, timeout, self.limits.hop_delay, first_queued, get_spread).into_iter();
         while room > 0 && retries.len() > 0 && self.relay.may_inject() {
             let (mut messages, mut size) = (Vec::new(), 0);
             while size < room.min(MAX_CONTENT_SIZE)

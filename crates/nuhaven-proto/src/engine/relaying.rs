@@ -152,11 +152,11 @@ impl Engine {
 
     pub(super) fn maintain_relay(&mut self) {
         let now = self.now.monotonic;
-        let repair_delay =
-            self.liveness.median_round_trip_time() + 2 * self.limits.batch_interval + self.get_push_slack();
+        let repair_delay = self.get_response_time() + 2 * self.limits.batch_interval;
         self.relay.is_behind = self.following.is_following() && self.following.start_count > 0;
         let sample = self.broadcast.samples().current().members();
         self.relay.adapt_to_network(repair_delay, sample, |member| self.liveness.is_responsive(now, member));
+        self.relay.set_hop_delay(self.limits.hop_delay);
         // While pulls are the bottleneck, shards would take their link and CPU, and a pulled message costs less of both.
         let has_backlog = self.requester.has_backlog(now) || self.broadcast.is_full_of_later_messages();
         let needs_pushes = self.following.is_short_of_cpu() && !self.broadcast.is_full_of_later_messages();

@@ -341,5 +341,5 @@ impl Publisher {
 
 /// Returns the time in which a query for stability succeeds if the slots are about to be stable.
 fn get_query_time(context: &Context<'_>) -> Duration {
-    context.limits.stall_timeout + context.idle_latency
+    context.limits.get_stall_timeout() + context.idle_latency
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::hop_delay::{HopDelay, Hops};
 use crate::timeouts::{MAX_RETRY_TIMEOUT, QUORUM_TIMEOUT};
 use crate::types::{MessageRef, Seq};
 
@@ -74,6 +75,7 @@ impl Injector {
         &mut self,
         now: Duration,
         base_timeout: Duration,
+        hop_delay: HopDelay,
         first_queued: Option<Seq>,
         get_spread: impl Fn(MessageRef) -> Spread,
     ) -> Vec<MessageRef> {
@@ -93,9 +95,11 @@ impl Injector {
             let backoff_timeout = base_timeout.saturating_mul(1 << injection.retry_count.min(8)).min(MAX_RETRY_TIMEOUT);
             let is_spreading = injection.has_returned || get_spread(injection.reference) == Spread::Voted;
             let min_timeout = base_timeout.max(if is_spreading { QUORUM_TIMEOUT } else { Duration::ZERO });
-            injection
-                .sent_at
-                .is_none_or(|sent_at| now >= sent_at.max(earliest_start) + backoff_timeout.max(min_timeout))
+            injection.sent_at.is_none_or(|sent_at| {
+                now >= sent_at.max(earliest_start)
+                    + backoff_timeout.max(min_timeout)
+                    + hop_delay.get_margin(Hops::Decision)
+            })
         };
         let is_head_due = is_overdue(head, self.blocked_at);
         let successors = self.pending.values().skip(1).take_while(|injection| !is_queued(injection));
@@ -128,8 +132,9 @@ mod tests {
     fn overdue_head_is_sent_again_with_the_successors_that_are_neither_returned_nor_queued() {
         let (mut injector, references) = create_injector();
         injector.record_return(references[1].slot.seq, references[1].slot.seq);
-        let mut list_retries =
-            |now| injector.list_retries(now, TIMEOUT, Some(references[3].slot.seq), |_| Spread::Unknown);
+        let mut list_retries = |now| {
+            injector.list_retries(now, TIMEOUT, HopDelay::default(), Some(references[3].slot.seq), |_| Spread::Unknown)
+        };
         assert_eq!(list_retries(TIMEOUT / 2), []);
         assert_eq!(list_retries(TIMEOUT), [references[0], references[2]]);
     }
@@ -137,8 +142,9 @@ mod tests {
     #[test]
     fn timer_starts_when_the_head_has_left_the_queue() {
         let (mut injector, references) = create_injector();
-        let mut count_retries =
-            |now, first_queued| injector.list_retries(now, TIMEOUT, first_queued, |_| Spread::Unknown).len();
+        let mut count_retries = |now, first_queued| {
+            injector.list_retries(now, TIMEOUT, HopDelay::default(), first_queued, |_| Spread::Unknown).len()
+        };
         assert_eq!(count_retries(10 * TIMEOUT, Some(references[0].slot.seq)), 0);
         assert_eq!([21, 22].map(|halves| count_retries(halves * TIMEOUT / 2, None)), [0, 4]);
     }
@@ -148,7 +154,10 @@ mod tests {
         let (mut injector, references) = create_injector();
         let mut retry_times = Vec::new();
         for now in (0..100).map(|step| Duration::from_millis(100 * step)) {
-            if injector.list_retries(now, TIMEOUT, None, |_| Spread::Voted).contains(&references[0]) {
+            if injector
+                .list_retries(now, TIMEOUT, HopDelay::default(), None, |_| Spread::Voted)
+                .contains(&references[0])
+            {
                 injector.record_sending(now, references[0]);
                 retry_times.push(now.as_millis());
             }

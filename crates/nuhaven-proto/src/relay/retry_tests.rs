@@ -19,7 +19,7 @@ fn count_recipients(member_count: u16, unit_count: usize, has_relays: bool, is_r
     // After a message that has needed a retry, all overdue successors are sent again with the oldest.
     let earlier = MessageRef { slot: create_slot(0, 0, 0), ..head };
     (0..2).for_each(|_| relay.injector.record_sending(Duration::ZERO, earlier));
-    relay.injector.list_retries(Duration::ZERO, step, None, |_| Spread::Echoed);
+    relay.injector.list_retries(Duration::ZERO, step, Default::default(), None, |_| Spread::Echoed);
     let (mut recipients, mut due) =
         (BTreeSet::new(), Vec::from_iter(messages.iter().map(|message| message.header().reference())));
     for now in (0..30 * (3 + usize::from(member_count).div_ceil(MAX_STRIPE_COUNT) as u32)).map(|index| step * index) {
@@ -32,7 +32,7 @@ fn count_recipients(member_count: u16, unit_count: usize, has_relays: bool, is_r
         if is_returned {
             relay.injector.record_return(head.slot.seq, head.slot.seq);
         }
-        due = relay.injector.list_retries(now, step, None, |_| Spread::Unknown);
+        due = relay.injector.list_retries(now, step, Default::default(), None, |_| Spread::Unknown);
     }
     recipients.len()
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::flow::Median;
+use crate::hop_delay::{HopDelay, Hops};
 
 /// A node follows if it lags by more than this, and by more than half of what the network takes to decide a message. In a
 /// network that is slow as a whole, a decision takes three of the delays that make up a lag.
@@ -38,13 +39,14 @@ pub struct Progress {
 pub struct Following {
     /// An observer always follows.
     pub is_observer: bool,
+    /// A lag that the queues of the whole network explain is no reason to follow.
+    pub hop_delay: HopDelay,
     is_following: bool,
     /// Values of [`Progress::reported_count`] above the delivered count, and when each may have been reached.
     samples: VecDeque<(Duration, u64)>,
     updated_at: Duration,
     received_count: u64,
     decision_times: Median,
-    decided_at: Duration,
     /// The transit delay, and when it was last below [`CAUGHT_UP_LAG`].
     transit_delay: (Duration, Duration),
     /// It is renewed by each batch that has waited for the CPU.
@@ -63,12 +65,12 @@ impl Following {
     pub fn new(now: Duration) -> Self {
         Self {
             is_observer: false,
+            hop_delay: HopDelay::default(),
             is_following: true,
             samples: VecDeque::new(),
             updated_at: now,
             received_count: 0,
             decision_times: Median::default(),
-            decided_at: now,
             transit_delay: (Duration::ZERO, now),
             short_of_cpu_until: Duration::ZERO,
             backoff: Duration::ZERO,
@@ -94,14 +96,8 @@ impl Following {
         self.is_following && self.start_count > 0 && self.updated_at < self.short_of_cpu_until
     }
 
-    /// Returns the median time from arrival to decision, or zero if this node has decided nothing lately.
-    pub fn get_decision_time(&self, now: Duration) -> Duration {
-        self.decision_times.compute().filter(|&time| now < self.decided_at + time.min(MIN_LAG)).unwrap_or_default()
-    }
-
     pub fn record_decision_time(&mut self, time: Duration) {
         self.decision_times.record(time);
-        self.decided_at = self.updated_at;
     }
 
     /// Call it before [`Self::update`]. `received_count` is the total of pushed and pulled messages.
@@ -154,6 +150,7 @@ impl Following {
         let lag = if is_backlog_large { self.get_lag(now) } else { Duration::ZERO };
         let (transit_delay, since) = self.transit_delay;
         let lag = lag + if now >= since + TRANSIT_DELAY_TIME { transit_delay } else { Duration::ZERO };
+        let lag = lag.saturating_sub(self.hop_delay.get_margin(Hops::RoundTrip));
         if self.is_observer {
             self.is_following = true;
         } else if self.is_following {

@@ -158,6 +158,7 @@ impl Stream {
 struct Subscriber {
     kind: StreamKind,
     key: TagKey,
+    accepts_hop_delay: bool,
     renewed_at: Duration,
 }
 
@@ -173,6 +174,8 @@ pub struct Announcer {
     pub last_ancestor_count: u32,
     /// See [`Frame::delivered_count`].
     pub delivered_count: u64,
+    /// See [`Frame::hop_delay`].
+    pub hop_delay: Duration,
 }
 
 impl Announcer {
@@ -186,6 +189,7 @@ impl Announcer {
             last_element_count: 0,
             last_ancestor_count: 0,
             delivered_count: 0,
+            hop_delay: Duration::ZERO,
         }
     }
 
@@ -247,7 +251,8 @@ impl Announcer {
             Packet::MergedFrame(MergedFrame { since_number, part_index, part_count, frame: frame.into() })
         };
         let packets = (0..).zip(drafts).map(encode_part).collect();
-        self.subscribers.insert(peer, Subscriber { kind, key, renewed_at: now });
+        self.subscribers
+            .insert(peer, Subscriber { kind, key, accepts_hop_delay: request.accepts_hop_delay, renewed_at: now });
         packets
     }
 
@@ -273,7 +278,7 @@ impl Announcer {
     ) {
         let reports = &source.streams[StreamKind::Reports as usize];
         let since_number = std::mem::replace(copied_number, reports.position.number);
-        self.delivered_count = source.delivered_count;
+        (self.delivered_count, self.hop_delay) = (source.delivered_count, source.hop_delay);
         if since_number < reports.position.number {
             let entries = reports.entries.values().flatten().filter(|entry| entry.frame_number > since_number);
             let to_announcement =
@@ -337,7 +342,7 @@ impl Announcer {
             }
             if is_voting || !is_votes {
                 let subscribers = self.subscribers.iter().filter(|(_, subscriber)| subscriber.kind == kind);
-                self.last_byte_count += send_frame(&draft, &body, subscribers, transmits);
+                self.last_byte_count += send_frame(&draft, &body, self.hop_delay, subscribers, transmits);
             } else {
                 // No subscriber has the context of an unsent frame, so it may be dropped with its obsolete senders.
                 stream.pending = PendingSenders::default();
@@ -350,15 +355,22 @@ impl Announcer {
 fn send_frame<'a>(
     draft: &Draft,
     body: &[u8],
+    hop_delay: Duration,
     subscribers: impl Iterator<Item = (&'a MemberId, &'a Subscriber)> + Clone,
     transmits: &mut Vec<Transmit>,
 ) -> usize {
     let tag_count = draft.chain_ids.len() + draft.step_ids.len();
-    let get_size = |subscriber: &Subscriber| body.len() + tag_count * subscriber.key.size().byte_count();
+    let get_size = |subscriber: &Subscriber| {
+        body.len() + tag_count * subscriber.key.size().byte_count() + usize::from(subscriber.accepts_hop_delay)
+    };
     let mut buffer = Vec::with_capacity(subscribers.clone().map(|(_, subscriber)| get_size(subscriber)).sum());
     for (_, subscriber) in subscribers.clone() {
+        let offset = buffer.len();
         buffer.extend_from_slice(body);
         draft.append_tags(&subscriber.key, &mut buffer);
+        if subscriber.accepts_hop_delay {
+            Frame::append_hop_delay(&mut buffer, offset, hop_delay);
+        }
     }
     let (byte_count, mut buffer) = (buffer.len(), Bytes::from(buffer));
     for (&peer, subscriber) in subscribers {

@@ -74,6 +74,7 @@ mod tests {
 
     fn create_request(kind: StreamKind) -> FrameRequest {
         FrameRequest {
+            accepts_hop_delay: true,
             since: StreamPosition { kind, ..Default::default() },
             tag_seed: Default::default(),
             tag_size: TagSize::Long,

@@ -8,6 +8,7 @@ use super::tips::Tips;
 use super::{Binder, VersionTable};
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
+use crate::hop_delay::Hops;
 use crate::prefetch::prefetch_value;
 use crate::sample::{Samples, Voter};
 use crate::timeouts::{MAX_FRAME_TIMEOUT, MIN_FRAME_TIMEOUT};
@@ -246,12 +247,18 @@ impl Subscriptions {
             let subscription = self.get_subscription(voter);
             let backoff = (MIN_FRAME_TIMEOUT * (1 << subscription.request_count.min(4))).min(MAX_FRAME_TIMEOUT);
             let transfer_time = if has_base { Duration::ZERO } else { MERGED_TRANSFER_TIME };
-            (subscription.request_at, subscription.round_trip_time) = (now + backoff + transfer_time, round_trip_time);
+            (subscription.request_at, subscription.round_trip_time) =
+                (now + backoff + transfer_time + limits.hop_delay.get_margin(Hops::RoundTrip), round_trip_time);
             subscription.request_count += 1;
             subscription.is_requested = true;
             requests.push((
                 voter.member,
-                FrameRequest { since, tag_seed: self.get_tag_seed(voter.member), tag_size: self.tag_size },
+                FrameRequest {
+                    since,
+                    tag_seed: self.get_tag_seed(voter.member),
+                    tag_size: self.tag_size,
+                    accepts_hop_delay: true,
+                },
             ));
         }
         requests

@@ -228,8 +228,12 @@ fn steps_of_two_incarnations_in_one_pass_count_in_their_own_chains() {
 fn stream_with_tags_of_another_size_is_requested_again() {
     let (mut link, chain) = (Link::new(10, |_| 7), create_chain(create_slot(1, 1, 0), None, 1, 0));
     link.node.store_headers(&chain);
-    let delayed_request =
-        FrameRequest { since: StreamPosition::default(), tag_seed: [0; 16], tag_size: TagSize::Short };
+    let delayed_request = FrameRequest {
+        since: StreamPosition::default(),
+        tag_seed: [0; 16],
+        tag_size: TagSize::Short,
+        accepts_hop_delay: true,
+    };
     for (_, announcer) in &mut link.voters {
         announcer.handle_request(link.now, MemberId(0), &delayed_request);
     }

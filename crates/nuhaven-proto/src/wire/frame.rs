@@ -9,8 +9,11 @@
 //! | [`Frame::snapshot`], [`Frame::steps`] | a bit stream, padded to whole bytes; see the module `steps` |
 //! | [`Frame::explicit`] | count; each: sender, seq (8 bytes), id (32 bytes), votes (1 byte) |
 //! | [`Frame::tags`] | 2 or 8 bytes each |
+//! | [`Frame::hop_delay`] | 1 byte, in units of 16 ms; present if bit 1 of the kind is set |
 //!
-//! Only the tags differ between subscribers.
+//! Only the last two differ between subscribers.
+
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
@@ -21,6 +24,8 @@ use crate::types::{MessageId, MessageRef, Seq, Slot, Votes};
 
 const CURRENT_FLAG: u8 = 16;
 const VERSION_FLAG: u8 = 32;
+const HOP_DELAY_FLAG: u8 = 2;
+const HOP_DELAY_UNIT: Duration = Duration::from_millis(16);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamKind {
@@ -78,6 +83,8 @@ pub struct Frame {
     pub explicit: Vec<(MessageRef, Votes)>,
     /// One for each element of `chains`, then one for each tip step.
     pub tags: Vec<u64>,
+    /// How long the voter's input waits in queues. Only a subscriber with [`super::FrameRequest::accepts_hop_delay`] gets it.
+    pub hop_delay: Option<Duration>,
 }
 
 impl Frame {
@@ -90,7 +97,14 @@ impl Frame {
     pub fn encode_next(&self, tag_size: TagSize, pending: &mut PendingSenders) -> Bytes {
         let mut buffer = self.encode_next_body(pending);
         self.tags.iter().for_each(|&tag| buffer.put_uint_le(tag, tag_size.byte_count()));
+        self.hop_delay.inspect(|&delay| Self::append_hop_delay(&mut buffer, 0, delay));
         buffer.into()
+    }
+
+    /// Completes the frame that starts at `offset` in `buffer`, and so far ends with its tags.
+    pub fn append_hop_delay(buffer: &mut Vec<u8>, offset: usize, delay: Duration) {
+        buffer[offset] |= HOP_DELAY_FLAG;
+        buffer.push(delay.div_duration_f64(HOP_DELAY_UNIT).round() as u8);
     }
 
     /// Like [`Self::encode`], without the tags.
@@ -130,6 +144,8 @@ impl Frame {
     /// Decodes the next frame of the stream with the context `pending`, and updates that. Keeps the allocations of
     /// `self`. After a failure the contents of both are arbitrary.
     pub fn decode_from(&mut self, mut bytes: &[u8], tag_size: TagSize, pending: &mut PendingSenders) -> Option<()> {
+        self.hop_delay = Self::peek_hop_delay(bytes);
+        bytes = &bytes[..bytes.len() - usize::from(self.hop_delay.is_some())];
         let bytes = &mut bytes;
         (self.position, self.delivered_count) = (decode_position(bytes)?, get_varint(bytes)?);
         self.sent_at_ms = bytes.try_get_u16_le().ok()?;
@@ -154,6 +170,11 @@ impl Frame {
         (bytes.len() == (self.chains.len() + self.steps[0].len()) * tag_size.byte_count()).then_some(())
     }
 
+    pub fn peek_hop_delay(bytes: &[u8]) -> Option<Duration> {
+        let [kind, .., unit_count] = *bytes else { return None };
+        (kind & HOP_DELAY_FLAG != 0).then(|| HOP_DELAY_UNIT * unit_count.into())
+    }
+
     pub fn peek_delivered_count(mut bytes: &[u8]) -> Option<u64> {
         decode_position(&mut bytes).and_then(|_| get_varint(&mut bytes))
     }
@@ -170,7 +191,8 @@ impl Frame {
 }
 
 fn decode_position(bytes: &mut &[u8]) -> Option<StreamPosition> {
-    let kind = *[StreamKind::Votes, StreamKind::Reports].get(usize::from(bytes.try_get_u8().ok()?))?;
+    let kind =
+        *[StreamKind::Votes, StreamKind::Reports].get(usize::from(bytes.try_get_u8().ok()? & !HOP_DELAY_FLAG))?;
     Some(StreamPosition { kind, stream: bytes.try_get_u32_le().ok()?, number: get_varint(bytes)? })
 }
 
@@ -257,6 +279,7 @@ mod tests {
             steps: [steps.to_vec(), Vec::new(), steps[1..].to_vec()],
             explicit: vec![(MessageRef { slot: create_chain(5, 1, [0; 4]).tip, id: MessageId([7; 32]) }, Votes::READY)],
             tags: (1000..1007).collect(),
+            hop_delay: Some(Duration::from_millis(320)),
         }
     }
 

@@ -176,6 +176,9 @@ pub struct FrameRequest {
     pub since: StreamPosition,
     pub tag_seed: TagSeed,
     pub tag_size: TagSize,
+    /// Whether the subscriber decodes [`Frame::hop_delay`]. Release 0.9.0 does not.
+    #[serde(deserialize_with = "decode_appended_field")]
+    pub accepts_hop_delay: bool,
 }
 
 pub const MAX_FRAME_PARTS: u8 = 64;

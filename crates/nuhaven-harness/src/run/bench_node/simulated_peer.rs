@@ -138,7 +138,8 @@ impl SimulatedPeer {
         }
         if self.subscribe_timer.try_fire(now) {
             let tag_size = choose_tag_size(traffic.roster.thresholds.sample_size);
-            let request = FrameRequest { since: Default::default(), tag_seed: rand::random(), tag_size };
+            let request =
+                FrameRequest { since: Default::default(), tag_seed: rand::random(), tag_size, accepts_hop_delay: true };
             self.send_packet(&Packet::FrameRequest(request));
         }
         if self.probe_timer.try_fire(now) {
