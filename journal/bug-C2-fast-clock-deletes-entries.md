@@ -12,6 +12,6 @@ Taking another sender's timestamp as the second clock for the own entries lets o
 **A regression, found by a tester of the fix.** The sender listed the expired entries that its peers had deleted. With only as many holders as the threshold, that contested the range: 503 for 39 s, and then a named sender.
 Its listing now omits what had expired at its last update, unless one listing decides. After a restart it knows only the timestamp of its last entry, so a later cancellation can leave such an entry listed until its next update.
 
-**Tests.** `entry_is_deleted_only_if_it_has_expired_by_two_clocks`, `own_listing_omits_the_expired_entries_that_the_peers_have_deleted`.
+**Tests.** Those of [C10](bug-C10-two-fast-clocks-delete-entries.md), which has replaced this rule.
 
 **Cost.** A node keeps its own member's expired entries up to one ceiling, at most 320 MiB. A receiver whose clock is as far ahead as the sender's at the same time still deletes.

@@ -30,8 +30,7 @@ pub struct StateService {
 impl StateService {
     pub fn new(reader: &Reader, engine: &mut Engine, clock: Clock) -> Self {
         let (wake_signal, (sender, jobs)) = (Arc::new(Notify::new()), unbounded_channel());
-        let (state, shared_signal) =
-            (CurrentState::open(reader, engine.member_id(), engine.rosters().clone()), wake_signal.clone());
+        let (state, shared_signal) = (CurrentState::open(reader, engine.rosters().clone()), wake_signal.clone());
         let state = state.with_writer(move || shared_signal.notify_one());
         let store = EngineStateStore(state.clone(), move |job| _ = sender.send(job));
         engine.attach_state_store(Box::new(store), Box::new(BatchVerifier::new(rand::random())));

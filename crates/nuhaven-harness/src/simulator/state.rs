@@ -38,7 +38,7 @@ pub struct StateService {
 
 impl StateService {
     pub fn new(reader: &Reader, engine: &mut Engine, verifier: MeteredVerifier) -> Self {
-        let query_state = CurrentState::open(reader, engine.member_id(), engine.rosters().clone());
+        let query_state = CurrentState::open(reader, engine.rosters().clone());
         let (is_woken, (sender, jobs)) = (Arc::new(AtomicBool::new(false)), channel());
         let shared_flag = is_woken.clone();
         let engine_state = query_state.clone().with_writer(move || shared_flag.store(true, Ordering::Relaxed));

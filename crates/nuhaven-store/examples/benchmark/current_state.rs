@@ -20,7 +20,7 @@ pub fn open_state(reader: &Reader) -> Result<CurrentState> {
     };
     let members = (0..=QUIET_SENDER.0).map(create_member).collect();
     let roster = SignedRoster::create_single_authority([0; 32], members, Budget::DEFAULT)?;
-    Ok(CurrentState::open(reader, QUIET_SENDER, RosterHistory::new(roster, &[])?))
+    Ok(CurrentState::open(reader, RosterHistory::new(roster, &[])?))
 }
 
 /// Applies the log until `stop` is disconnected.

@@ -216,7 +216,9 @@ impl Transaction<'_> {
         };
         // A complete range fits the ceiling of an honest member, so the table stays within twice the ceiling.
         for entry in self.collect_entries(&fetched, unix_micros, is_needed) {
-            if !is_partial || self.has_room(sender, hasher.hash_subject(&entry.subject), entry.get_size()) {
+            let (subject_hash, expired_micros) =
+                (hasher.hash_subject(&entry.subject), entry.summary.get_timestamp_micros().min(unix_micros));
+            if !is_partial || self.try_make_room(sender, subject_hash, entry.get_size(), expired_micros) {
                 self.apply_change(Change::Insert(sender, Cow::Owned(entry)));
                 has_changed = true;
             }

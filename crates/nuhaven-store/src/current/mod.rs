@@ -43,7 +43,6 @@ use crate::{Cursor, Delivery, EntryBody, FileId, Filter, ReadError, Reader};
 #[derive(Clone)]
 pub struct CurrentState {
     reader: Reader,
-    member_id: MemberId,
     /// With the number of their changes.
     rosters: Arc<Mutex<(u64, RosterHistory)>>,
     /// `None` until the files are loaded, and after a failed sync.
@@ -90,12 +89,11 @@ pub struct StateSelection {
 }
 
 impl CurrentState {
-    /// Call it once for each store, before its flusher runs. `member_id` is this node's. If the files cannot be loaded,
-    /// each [`Self::apply_log`] tries again.
-    pub fn open(reader: &Reader, member_id: MemberId, rosters: RosterHistory) -> Self {
-        let (updater, requests) =
-            (Arc::new(Updater::load(reader, member_id).ok().into()), Arc::new(Requests::new(None)));
-        Self { reader: reader.clone(), member_id, rosters: Arc::new((0, rosters).into()), updater, requests }
+    /// Call it once for each store, before its flusher runs. If the files cannot be loaded, each [`Self::apply_log`]
+    /// tries again.
+    pub fn open(reader: &Reader, rosters: RosterHistory) -> Self {
+        let (updater, requests) = (Arc::new(Updater::load(reader).ok().into()), Arc::new(Requests::new(None)));
+        Self { reader: reader.clone(), rosters: Arc::new((0, rosters).into()), updater, requests }
     }
 
     /// Lets queries wait for the end of the log. `wake_writer` must make another thread call [`Self::apply_log`].
@@ -110,7 +108,7 @@ impl CurrentState {
         self.requests.serve_requests(|| {
             let updater = match &mut *guard {
                 Some(updater) => updater,
-                None => guard.insert(Updater::load(&self.reader, self.member_id)?),
+                None => guard.insert(Updater::load(&self.reader)?),
             };
             // The engine passes a roster before any delivery that it has signed becomes durable.
             let (end, (roster_change_count, rosters)) = (self.reader.get_end_cursor(), self.rosters.lock().clone());

@@ -161,12 +161,11 @@ impl CurrentState {
                 rosters.current().roster().get_active(sender)?;
                 let (completeness, table) =
                     (table.get_status(sender).get_completeness(first), table.senders.get(&sender));
-                // The peers have deleted the own entries that had expired at the last own update, and listing those would
-                // contest the range. If one listing decides, it contests nothing, and this node's clock must omit nothing.
-                let can_contest =
-                    sender == self.member_id && rosters.current().roster().thresholds.feedback_threshold > 1;
+                // A fetch need not pull what has expired by the sender's clock and by those of `feedback_threshold` members.
+                // If one listing decides, it omits nothing, because this node may be the sender.
+                let is_decisive = rosters.current().roster().thresholds.feedback_threshold == 1;
                 let expired_micros =
-                    table.filter(|_| can_contest).map(|table| table.last_timestamp_micros.min(unix_micros));
+                    table.filter(|_| !is_decisive).map(|table| table.get_last_timestamp_micros().min(unix_micros));
                 let entries = table.into_iter().flat_map(|table| table.entries.iter_range(first..=range.last));
                 let entries = entries.filter(|entry| Some(entry.expires_micros) > expired_micros);
                 let entries =

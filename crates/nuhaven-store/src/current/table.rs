@@ -145,8 +145,6 @@ pub struct SenderTable {
     pub fetch: Option<FetchProgress>,
     /// The last update with a subject that this process has applied.
     pub last_seq: Seq,
-    /// The timestamp of that update, or after a start that of the last entry.
-    pub last_timestamp_micros: u64,
     /// The first `seq` of each chain of carriers that has a gap.
     pub skipped_carrier_chains: BTreeSet<Seq>,
 }
@@ -171,6 +169,11 @@ impl Default for SubjectHasher {
 impl SenderTable {
     pub fn find_entry(&self, subject_hash: u128) -> Option<&IndexEntry> {
         self.entries.get(*self.by_subject.get(&subject_hash)?)
+    }
+
+    /// Returns the timestamp of the last entry, or 0.
+    pub fn get_last_timestamp_micros(&self) -> u64 {
+        self.entries.iter_range(..).next_back().map_or(0, |entry| entry.summary.get_timestamp_micros())
     }
 
     /// Yields the `seq` and the size of each entry, in the order of their expiries.

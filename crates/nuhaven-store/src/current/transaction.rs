@@ -18,8 +18,6 @@ pub struct Transaction<'a> {
     pub block: &'a mut BlockBuilder,
     pub reader: &'a Reader,
     pub ceilings: &'a Ceilings,
-    /// This node's member.
-    pub member_id: MemberId,
 }
 
 impl Transaction<'_> {
@@ -33,7 +31,7 @@ impl Transaction<'_> {
         self.table.transitions.start_generation(self.reader.get_end_cursor().position);
     }
 
-    /// Applies the record before `position`. It changes only the entry of its subject, and removes expired ones.
+    /// Applies the record before `position`. Below the ceiling, it changes only the entry of its subject.
     pub fn apply_record(&mut self, position: u64, Delivery { header, payload, notes }: Delivery) {
         let (slot @ Slot { sender, seq }, values) = (header.origin_slot(), header.attribute_values());
         let Some(subject) = values.subject else { return };
@@ -43,24 +41,17 @@ impl Transaction<'_> {
             overlay.handle_record(slot, subject);
         }
         let size = StateSize::from_payload_size(Some(header.payload_size() as u64));
-        // An own update has a timestamp of this node's clock, which alone must delete no entry that fits.
-        let (is_own, expired_micros) =
-            (sender == self.member_id, header.timestamp_micros().min(notes.delivered_at_micros));
-        while (!is_own || !values.cancel && !self.has_room(sender, subject_hash, size))
-            && let Some((expired_seq, _)) = { self.table.get_sender(sender).iter_expired(expired_micros).next() }
-        {
-            self.apply_change(Change::Remove(sender, expired_seq));
-        }
-
-        let (has_room, table) = (self.has_room(sender, subject_hash, size), self.table.get_sender(sender));
-        (table.last_seq, table.last_timestamp_micros) = (seq.max(table.last_seq), header.timestamp_micros());
+        let expired_micros = header.timestamp_micros().min(notes.delivered_at_micros);
+        let has_room = values.cancel || self.try_make_room(sender, subject_hash, size, expired_micros);
+        let table = self.table.get_sender(sender);
+        table.last_seq = seq.max(table.last_seq);
         let (previous, summary) = (table.find_entry(subject_hash), Summary::new(&header, &values));
         let is_excluded = table.is_revoked(seq) || !can_have_subject(seq);
         if previous.is_some_and(|previous| previous.seq > seq || is_excluded) {
             let effect = RecordEffect::Superseded;
             return self.table.transitions.push_transition(Transition { position, sender, replaced: None, effect });
         }
-        let is_removal = values.cancel || !is_own && !values.is_current_at(expired_micros);
+        let is_removal = values.cancel || !has_room && !values.is_current_at(expired_micros);
         // A later update of its subject has left no trace if it was a cancellation.
         let is_in_order = !notes.is_late && !table.may_precede_gap(&header)
             || previous.is_some_and(|previous| previous.id == header.origin().id);
@@ -88,8 +79,26 @@ impl Transaction<'_> {
         }
     }
 
+    /// Deletes the entries that have expired at `expired_micros`, earliest expiry first, until the entry of a subject can get
+    /// `size`. Returns whether it can. Any number of clocks may be ahead, so nothing else deletes an expired entry.
+    pub fn try_make_room(
+        &mut self,
+        sender: MemberId,
+        subject_hash: u128,
+        size: StateSize,
+        expired_micros: u64,
+    ) -> bool {
+        while !self.has_room(sender, subject_hash, size) {
+            let Some((seq, _)) = self.table.get_sender(sender).iter_expired(expired_micros).next() else {
+                return false;
+            };
+            self.apply_change(Change::Remove(sender, seq));
+        }
+        true
+    }
+
     /// Returns whether `sender` stays within its ceiling, or does not grow, if the entry of a subject gets `size`.
-    pub fn has_room(&mut self, sender: MemberId, subject_hash: u128, size: StateSize) -> bool {
+    fn has_room(&mut self, sender: MemberId, subject_hash: u128, size: StateSize) -> bool {
         let (table, ceiling) = (self.table.get_sender(sender), self.ceilings.get_ceiling(sender));
         let mut total_size = table.size;
         total_size += size;

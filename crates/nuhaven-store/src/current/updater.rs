@@ -6,7 +6,7 @@ use std::sync::Arc;
 use nuhaven_proto::current_state::Ceilings;
 use nuhaven_proto::message::AttributeFilter;
 use nuhaven_proto::roster::RosterHistory;
-use nuhaven_proto::types::{MemberId, Slot};
+use nuhaven_proto::types::Slot;
 
 use super::files::{BlockBuilder, FILE_SIZE, Files, read_location};
 use super::missing::{FetchProgress, can_have_subject};
@@ -21,7 +21,6 @@ const READ_OPTIONS: ReadOptions = ReadOptions { max_count: 1024, max_bytes: 1 <<
 /// The only writer of the table and its files. After a failed write, it changes nothing until it has written that block.
 pub struct Updater {
     reader: Reader,
-    member_id: MemberId,
     files: Files,
     /// The log is applied up to it.
     cursor: Cursor,
@@ -33,7 +32,7 @@ pub struct Updater {
 }
 
 impl Updater {
-    pub fn load(reader: &Reader, member_id: MemberId) -> Result<Self, StoreError> {
+    pub fn load(reader: &Reader) -> Result<Self, StoreError> {
         let first_cursor = reader.shared.state.read().get_cursor(0);
         let file_system = &*reader.shared.file_system;
         let (mut files, mut table) = Files::load(file_system, first_cursor)?;
@@ -49,8 +48,6 @@ impl Updater {
             for mark in [last_missing, last_partial] {
                 mark.take_if(|seq| !can_have_subject(*seq));
             }
-            let last_entry = sender_table.entries.iter_range(..).next_back();
-            sender_table.last_timestamp_micros = last_entry.map_or(0, |entry| entry.summary.get_timestamp_micros());
             sender_table.fetch = FetchProgress::new(reader, sender, sender_table.status);
         }
         for last in reader.shared.state.read().log.gap_floors.last_slots().filter(|_| cursor.position > 0) {
@@ -62,7 +59,7 @@ impl Updater {
         table.position = cursor.position;
         *reader.shared.current_table.write() = table;
         let (follower, ceilings) = (reader.register_follower(cursor), Ceilings::default());
-        Ok(Self { reader: reader.clone(), member_id, files, cursor, follower, ceilings, roster_change_count: None })
+        Ok(Self { reader: reader.clone(), files, cursor, follower, ceilings, roster_change_count: None })
     }
 
     /// After a failed sync, only the disk shows what the files hold, so the updater must be loaded again.
@@ -109,13 +106,7 @@ impl Updater {
     fn change_table(&mut self, cursor: Cursor, change: impl FnOnce(&mut Transaction<'_>)) -> Result<(), StoreError> {
         let mut block = self.start_block()?;
         let (reader, table) = (&self.reader, &mut *self.reader.shared.current_table.write());
-        change(&mut Transaction {
-            table,
-            block: &mut block,
-            reader,
-            ceilings: &self.ceilings,
-            member_id: self.member_id,
-        });
+        change(&mut Transaction { table, block: &mut block, reader, ceilings: &self.ceilings });
         (self.cursor, table.position) = (cursor, cursor.position);
         table.unwritten_block = (!block.is_empty()).then(|| Arc::new(block));
         Ok(())

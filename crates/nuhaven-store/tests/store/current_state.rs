@@ -16,7 +16,6 @@ use crate::support::{TestStore, create_config, sign_content};
 
 /// Its reserved rate gives it the minimal limit, so receivers keep 80 entries and 1.25 MiB.
 const SMALL_SENDER: u16 = 0;
-const OWN_MEMBER: MemberId = MemberId(3);
 
 fn create_slot(sender: u16, index: u32) -> Slot {
     Slot { sender: MemberId(sender), seq: Seq::new(1, Seq::MIN_TERM + 1, index) }
@@ -39,7 +38,7 @@ fn create_rosters() -> RosterHistory {
 fn open_state(disk: &MemoryFileSystem, nonce: u64) -> (TestStore, CurrentState) {
     let config = Config { max_bytes: 2 << 20, segment_size: 1 << 20, ..create_config(nonce) };
     let store = TestStore::try_open(disk.clone(), config).unwrap();
-    let state = CurrentState::open(&store.reader, OWN_MEMBER, create_rosters());
+    let state = CurrentState::open(&store.reader, create_rosters());
     (store, state)
 }
 
@@ -216,44 +215,66 @@ fn ceiling_follows_the_largest_share_since_the_last_revocation() {
 }
 
 #[test]
-fn entry_is_deleted_only_if_it_has_expired_by_two_clocks() {
-    let expiring = AttributeValues { expires_micros: Some(500), ..set_subject("road/9") };
-    let cases = [(1, 1000, 0, true), (1, 1, 1000, true), (1, 1000, 1000, false), (OWN_MEMBER.0, 1000, 1000, true)];
-    for (sender, timestamp_micros, delivered_at_micros, is_kept) in cases {
+fn entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks() {
+    // The last two values say whether the entry with the earliest expiry remains, and whether the sender is named.
+    let cases = [
+        (79, 1000, 1000, true, false),
+        (80, 1000, 0, true, true),
+        (80, 1, 1000, true, true),
+        (80, 1000, 1000, false, false),
+    ];
+    for case @ (entry_count, timestamp_micros, delivered_at_micros, is_kept, is_named) in cases {
         let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
-        let closure = sign_update(sender, 0, expiring, 10);
-        store.deliver_messages(std::slice::from_ref(&closure));
-        let attributes = AttributeValues { subject: Some("road/10"), ..expiring }.encode().unwrap();
-        let later =
-            sign_content(create_slot(sender, 1), timestamp_micros, Content { attributes, ..Content::default() });
+        let mut expected = Vec::from_iter((0..entry_count).map(|index| {
+            let (subject, expires_micros) = (index.to_string(), Some(600 - u64::from(index)));
+            sign_update(SMALL_SENDER, index, AttributeValues { expires_micros, ..set_subject(&subject) }, 10)
+        }));
+        store.deliver_messages(&expected);
+        let values = AttributeValues { expires_micros: Some(if is_kept { 500 } else { 2000 }), ..set_subject("later") };
+        let content = Content { attributes: values.encode().unwrap(), ..Content::default() };
+        let later = sign_content(create_slot(SMALL_SENDER, entry_count), timestamp_micros, content);
         deliver_with_notes(&mut store, &later, DeliveryNotes { delivered_at_micros, ..DeliveryNotes::default() });
-        let expected = if is_kept { list_ids([&closure, &later]) } else { Vec::new() };
-        assert_eq!(read_state(&state, 0), (expected, Vec::new()), "{sender} {timestamp_micros} {delivered_at_micros}");
+        expected.pop_if(|_| !is_kept);
+        expected.extend((!is_named).then_some(later));
+        let named_senders = Vec::from_iter(is_named.then_some(MemberId(SMALL_SENDER)));
+        assert_eq!(read_state(&state, 0), (list_ids(&expected), named_senders), "{case:?}");
     }
 }
 
 #[test]
-fn own_listing_omits_the_expired_entries_that_the_peers_have_deleted() {
+fn partial_fetch_replaces_an_expired_entry_at_the_ceiling() {
     let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
-    let messages = [(0, 1), (1, 500), (2, 500)].map(|(index, expires_micros)| {
+    store.deliver_messages(&Vec::from_iter((0..80).map(|index| {
         let subject = index.to_string();
-        sign_update(
-            OWN_MEMBER.0,
-            index,
-            AttributeValues { expires_micros: Some(expires_micros), ..set_subject(&subject) },
-            10,
-        )
+        sign_update(SMALL_SENDER, index, AttributeValues { expires_micros: Some(500), ..set_subject(&subject) }, 10)
+    })));
+    let added = sign_update(SMALL_SENDER, 1000, set_subject("added"), 10);
+    append_gap(&mut store, 80, added.header().slot());
+    let fetched = create_fetched_range(&state, get_missing_range(&state), std::slice::from_ref(&added));
+    state.run_job(StateJob::Apply(vec![FetchedRange { is_partial: true, ..fetched }]), 1000);
+    assert_eq!(read_state(&state, 1000).0, list_ids([&added]));
+}
+
+#[test]
+fn listing_omits_the_entries_that_have_expired_by_two_clocks() {
+    let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
+    let messages = [(0, 1), (1, 1500), (1000, 1500)].map(|(index, expires_micros)| {
+        let subject = index.to_string();
+        sign_update(1, index, AttributeValues { expires_micros: Some(expires_micros), ..set_subject(&subject) }, 10)
     });
-    store.deliver_messages(&messages);
-    let range =
-        MissingRange { first: create_slot(OWN_MEMBER.0, 0), last: messages[2].header().slot().seq, min_end: Seq(0) };
-    let list_entry_ids = || match state.run_job(StateJob::Answer(StateRequest::List(vec![range])), 1000) {
-        StateJobResult::Answered(Some(StateReply::Listings(mut listings))) => {
-            Vec::from_iter(listings.remove(0).unwrap().entries.iter().map(|entry| entry.id))
-        }
-        _ => panic!("expected listings"),
-    };
-    for (voter_count, first_index) in [(10, 1), (1, 0)] {
+    store.deliver_messages(&messages[..2]);
+    append_gap(&mut store, 2, create_slot(1, 999));
+    apply_fetch(&state, get_missing_range(&state), &messages[..2]);
+    store.deliver_messages(&messages[2..]);
+    let range = MissingRange { first: create_slot(1, 0), last: messages[2].header().slot().seq, min_end: Seq(0) };
+    let list_entry_ids =
+        |unix_micros| match state.run_job(StateJob::Answer(StateRequest::List(vec![range])), unix_micros) {
+            StateJobResult::Answered(Some(StateReply::Listings(mut listings))) => {
+                Vec::from_iter(listings.remove(0).unwrap().entries.iter().map(|entry| entry.id))
+            }
+            _ => panic!("expected listings"),
+        };
+    for (voter_count, unix_micros, first_index) in [(10, 2000, 1), (10, 0, 0), (1, 2000, 0)] {
         let create_member = |index: u8| {
             let (keys, address) = (NodeKey::from_seed([index; 32]).public_keys(), format!("member-{index}.invalid:1"));
             let role = if index < voter_count { Role::Voter } else { Role::Observer };
@@ -262,7 +283,11 @@ fn own_listing_omits_the_expired_entries_that_the_peers_have_deleted() {
         let roster =
             SignedRoster::create_single_authority([0; 32], (0..10).map(create_member).collect(), Budget::DEFAULT);
         EngineStateStore(state.clone(), drop).set_rosters(&RosterHistory::new(roster.unwrap(), &[]).unwrap());
-        assert_eq!(list_entry_ids(), list_ids(&messages[first_index..]), "{voter_count} voters");
+        assert_eq!(
+            list_entry_ids(unix_micros),
+            list_ids(&messages[first_index..]),
+            "{voter_count} voters at {unix_micros}"
+        );
     }
 }
 
