@@ -71,3 +71,30 @@ fn wait_for_the_state_has_its_own_timeout() {
         assert_eq!(run.list_updates(1).len(), 1 - expected.len());
     }
 }
+
+/// The voters answer probes and fences, as liars can without voting, but they get no votes and so deliver nothing.
+#[test]
+fn wait_for_the_update_of_an_earlier_process_is_no_wait_for_the_state() {
+    let sender = 0;
+    let mut script = Script::new(7);
+    script.options.state = true;
+    let mut run = script.start_run();
+    run.run_for(TOTALITY_MS);
+    run.drop_packets(&[0, 1, 2, 3, 4, 5, 6], move |packet| {
+        let is_probe =
+            matches!(wire::Packet::decode(&packet.bytes), Some(wire::Packet::Probe(_) | wire::Packet::ProbeReply(_)));
+        !(is_probe && packet.class == Class::Control)
+            && packet.sender.index() != sender
+            && packet.receiver.index() != sender
+    });
+    run.publish_request(sender, create_entry("closed", false)).unwrap();
+    run.run_for(TOTALITY_MS);
+    run.apply_operations(&[Kill, Restart], &[sender]);
+    run.publish_request(sender, PublishRequest { may_queue: true, ..create_entry("flooded", false).into() }).unwrap();
+    run.run_for(3 * STALL_TIMEOUT_MS);
+    assert!(run.list_updates(sender).is_empty(), "precondition: nothing is delivered");
+    assert_eq!(run.list_failure_causes(sender), []);
+    run.pass_all_packets();
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.list_updates(1).len(), 2);
+}

@@ -60,12 +60,16 @@ impl Publisher {
     }
 
     /// Continues or ends an update's wait for the state, for which the queue has waited since `start`. Both times are on the
-    /// voting clock. Time that the update has spent behind others, or behind a fence, does not count.
+    /// voting clock. Time that the update has spent behind others, or behind a fence, does not count. Nor does the wait for
+    /// the delivery of an earlier process's updates, which [`Self::check_stall`] ends.
     pub(super) fn limit_state_wait<T>(
         &mut self,
         start: Duration,
         accepted_at: Duration,
     ) -> Result<Option<T>, FailureCause> {
+        if !self.is_history_known {
+            return Ok(None);
+        }
         self.state_wait_start = Some(start);
         if self.voting_time < start.max(accepted_at) + STALL_TIMEOUT {
             Ok(None)
