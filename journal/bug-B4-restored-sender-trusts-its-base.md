@@ -1,6 +1,6 @@
 # B4: After a restore of all nodes, saved updates spread only after a minute
 
-**Status: open.** No fix was attempted. A tester of release 0.9.0 found it (model-labelled).
+A tester of release 0.9.0 found it (model-labelled).
 
 ## How it showed
 
@@ -22,8 +22,15 @@ The stored base says that all updates are stable, which was true before the othe
 
 The first guess was the echo window, which is also 1,024. But the voters got 384 updates with differences of 500, 2,000 and 8,000, so the count is what they echo before the fence.
 
-A fix could distrust a stored base that a quorum refutes, without the timeout. It must keep a restart quick when members are merely behind.
+## Fix
+
+A sender fences at once, without its stored base, if `commit_threshold` members report that they lack it. Only a current member reports that, and a stable slot has too many honest holders for that count unless disks were lost.
+So a restart among members that are merely behind is unchanged. This fence renumbers nothing, and the stall timeout still follows if it does not help.
+
+`feedback_threshold` reports, as for a lost link, were not chosen: liars and a few slow members reach that at any restart.
+
+**What remains.** With fewer reports, or at a sender that has not restarted and so has confirmed its base, the stall timeout applies as before.
 
 ## Test
 
-`known_issue_b4_*` also checks that no update is lost. `sender_publishes_after_all_nodes_are_restored_from_backups_of_one_age` is its control.
+`saved_updates_of_the_newest_backup_spread_before_the_stall_timeout`, with differences of 500, 2,000 and 8,000 updates.

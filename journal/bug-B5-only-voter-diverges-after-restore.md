@@ -1,6 +1,6 @@
 # B5: The only voter diverges from its observers after a restore
 
-**Status: open.** No fix was attempted. A tester of the operator's tools found it in release 0.9.0 (model-labelled).
+A tester of the operator's tools found it in release 0.9.0 (model-labelled).
 
 ## How it showed
 
@@ -12,6 +12,20 @@ Recovery and the fence ask only voters, so the voter completes both alone. Its n
 
 The limit on forgotten votes can be read to exclude this case. But the tools accept such a roster without a warning, and the manual says that a backup of any age works.
 
+## Fix
+
+If the roster has one voter, that voter sends its `Prepare` to the observers too. An observer promises nothing, and answers with its last deliveries of that sender. The rest is the existing fence: the voter pulls those messages, fences above their term and carries them.
+They have its own signature, so a hostile observer can only delay it. The fence waits up to 2.5 s for the replies, and up to 10 s for what they name.
+
+| Other option | Why not |
+|---|---|
+| Terms that follow the clock without a random step | A restored host's clock can be behind, and the voter would still lack its updates. |
+| Refuse a roster with one voter | Released rosters must keep working. |
+
+**Cost.** While an observer is offline or runs 0.9.0, which does not answer, the only voter signs 2.5 s later after each start.
+
+**What remains.** The fence adopts no more than an echo window of updates, and none that the observers have pruned. An observer that is offline during the fence is not heard. The voter's state then lacks those entries without naming itself.
+
 ## Test
 
-`known_issue_b5_*` expects the same updates at all three nodes, none of them `late`. Its control is a restart without the restore.
+`only_voter_regains_its_updates_from_its_observers`, after a restart, a restore and a disk loss.

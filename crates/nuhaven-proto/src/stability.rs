@@ -108,10 +108,17 @@ impl Stability {
 
     /// Returns whether the members that have reported to lack `slot` include an honest one.
     pub fn is_refuted(&self, samples: &Samples, subject: Subject, slot: Slot) -> bool {
-        self.inquiries.get(&subject.to_key(slot)).is_some_and(|inquiry| {
-            let lacking = inquiry.reports.iter().flatten().filter(|ends| ends[subject.get_end_index()] < slot.end());
-            lacking.count() >= samples.current().thresholds.feedback_threshold.into()
-        })
+        self.count_lacking(subject, slot) >= samples.current().thresholds.feedback_threshold.into()
+    }
+
+    /// Returns whether as many members have reported to lack `slot` as make it stable. If it was stable, disks were lost.
+    pub fn is_refuted_by_quorum(&self, samples: &Samples, slot: Slot) -> bool {
+        self.count_lacking(Subject::Slot, slot) >= samples.current().thresholds.commit_threshold.into()
+    }
+
+    fn count_lacking(&self, subject: Subject, slot: Slot) -> usize {
+        let reports = self.inquiries.get(&subject.to_key(slot)).into_iter().flat_map(|inquiry| &inquiry.reports);
+        reports.flatten().filter(|ends| ends[subject.get_end_index()] < slot.end()).count()
     }
 
     pub fn handle_reports(&mut self, voter: Voter, reports: &[ChainReport]) {

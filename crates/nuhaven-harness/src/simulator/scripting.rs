@@ -1,6 +1,6 @@
 //! Lets a script direct a node's client, so that the oracle sees every request.
 
-use nuhaven_oracle::{Response, Update};
+use nuhaven_oracle::{Response, StateAnswer, Update};
 use nuhaven_proto::types::Now;
 
 use super::Simulation;
@@ -35,6 +35,11 @@ impl Simulation {
         let client = self.nodes[self.scenario().publications[publication as usize].node].client.iter();
         let exchanges = client.flat_map(|client| &client.history.exchanges);
         exchanges.filter(|exchange| exchange.update == publication).map(|exchange| exchange.response).collect()
+    }
+
+    /// Returns the last answer with status 200 that the client of `node` has recorded for the current state.
+    pub fn get_state_answer(&self, node: usize) -> Option<&StateAnswer> {
+        self.nodes[node].client.as_ref()?.history.log.state_answers.last()
     }
 
     /// Returns the clocks that the engine of `node` would get now. Panics if `node` has no process.

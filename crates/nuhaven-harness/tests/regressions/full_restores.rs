@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot};
+use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot, Wipe};
 use nuhaven_oracle::Response;
 
-use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS};
+use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases};
 
 const SENDER: usize = 0;
 const ALL_NODES: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
@@ -108,17 +108,31 @@ fn known_issue_b2_update_that_one_backup_retains_and_one_has_pruned_is_neither_d
     assert!(other_nodes.iter().all(is_decided), "known issue B2");
 }
 
-/// The voters echo the sender's saved updates only until they promise its next term. The sender takes its stored base as
-/// stable, so it carries the rest only after its stall timeout.
+/// The voters echo the sender's saved updates only until they promise its next term, so it must carry the rest.
 #[test]
-#[should_panic(expected = "known issue B4")]
-fn known_issue_b4_saved_updates_of_the_newest_backup_spread_only_after_the_stall_timeout() {
-    let mut run = restore_all_nodes(Script::new(7), &[&ALL_NODES[1..], &[SENDER]], BACKLOG_COUNT);
-    let is_in_time = is_next_update_delivered(&mut run, RESTORE_TIMEOUT_MS);
-    run.run_for(STALL_TIMEOUT_MS);
-    let expected = Vec::from_iter(0..=2 * BACKLOG_COUNT as u32);
-    assert!(ALL_NODES.iter().all(|&node| run.list_publications(node) == expected), "precondition: no update is lost");
-    assert!(is_in_time, "known issue B4");
+fn saved_updates_of_the_newest_backup_spread_before_the_stall_timeout() {
+    for update_count in [500, BACKLOG_COUNT, 8000] {
+        let mut run = restore_all_nodes(Script::new(7), &[&ALL_NODES[1..], &[SENDER]], update_count);
+        assert!(is_next_update_delivered(&mut run, RESTORE_TIMEOUT_MS), "update_count {update_count}");
+        run.assert_publications(ALL_NODES, &Vec::from_iter(0..=2 * update_count as u32));
+    }
+}
+
+#[test]
+fn state_names_the_sender_whose_updates_only_the_newest_backup_has_pruned() {
+    let mut script = Script::new(7).with_retention(MAX_AGE_MS, &[]);
+    script.options.state = true;
+    let mut run = restore_all_nodes(script, &[&ALL_NODES[1..], &[SENDER]], 10);
+    for restarted_nodes in [&[][..], &ALL_NODES[1..2], &ALL_NODES] {
+        run.apply_operations(&[Kill, Restart], restarted_nodes);
+        run.publish_update(SENDER);
+        run.run_for(2 * STALL_TIMEOUT_MS);
+        for node in ALL_NODES {
+            let expected = Vec::from_iter((node != SENDER).then_some(SENDER));
+            let answer = run.simulation.get_state_answer(node).unwrap();
+            assert_eq!(answer.incomplete_senders, expected, "node {node}, restarted_nodes {restarted_nodes:?}");
+        }
+    }
 }
 
 /// The only voter saves an update in each of several terms after its backup, and its two observers deliver them. Then
@@ -144,10 +158,8 @@ fn is_only_voter_consistent_with_observers(operation: Operation) -> bool {
     })
 }
 
-/// Recovery and the fence ask only voters, so the voter completes both alone and takes a term below its lost one.
+/// Each restart draws a term ahead of the clock, so the restored voter's own choice is probably below a lost one.
 #[test]
-#[should_panic(expected = "known issue B5")]
-fn known_issue_b5_restored_only_voter_diverges_from_its_observers() {
-    assert!(is_only_voter_consistent_with_observers(Kill), "precondition: a restart causes no divergence");
-    assert!(is_only_voter_consistent_with_observers(Rollback), "known issue B5");
+fn only_voter_regains_its_updates_from_its_observers() {
+    check_cases([Kill, Rollback, Wipe], |operation| assert!(is_only_voter_consistent_with_observers(operation)));
 }

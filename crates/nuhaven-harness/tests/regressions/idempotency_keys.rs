@@ -3,7 +3,7 @@
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
 use nuhaven_oracle::{Failure, Response, TOTALITY_LIMIT};
-use nuhaven_proto::engine::{Link, PublishError, PublishRequest, UpdateState, UpdateStatus};
+use nuhaven_proto::engine::{FailureCause, Link, PublishError, PublishRequest, UpdateState, UpdateStatus};
 use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 
@@ -366,4 +366,61 @@ fn retry_is_no_second_update_after_a_slow_clock_has_dated_the_gap_and_is_correct
         run.assert_publications([1], &Vec::from_iter([first, last].into_iter().chain(later)));
         run.finish(&[]);
     });
+}
+
+#[test]
+fn retry_is_no_second_update_after_the_loss_of_a_host_with_a_slow_clock() {
+    let mut run = Script::new(5).with_retention(20_000, &[]).start_run();
+    run.run_for(5000);
+    let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: -HOUR_MICROS });
+    run.publish_request(SENDER, create_reply("closed", &[])).unwrap();
+    run.run_for(30_000);
+    let last = run.publish_request(SENDER, create_reply("open", &[])).unwrap().reference.unwrap();
+    run.run_for(1000);
+    run.apply_operations(&[Wipe], &[SENDER]);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: 0 });
+    run.apply_operations(&[Restart], &[SENDER]);
+    run.run_for(2 * GAP_TIMEOUT_MS);
+    assert_eq!(run.list_updates(SENDER), [last], "precondition: only the first update is in a gap");
+    let result = run.publish_request(SENDER, PublishRequest { first_attempt_micros, ..create_reply("closed", &[]) });
+    assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "{result:?}");
+}
+
+/// The retained updates span more time than the outage, so even a slow clock would date the gap before the request.
+#[test]
+fn request_that_was_lost_with_a_disk_is_published_by_its_retry_after_a_gap() {
+    let mut run = Script::new(5).with_retention(60_000, &[]).start_run();
+    let mut expected = Vec::new();
+    for pause_ms in [40_000, 40_000, 1000] {
+        expected.push(run.publish_update(SENDER));
+        run.run_for(pause_ms);
+    }
+    run.apply_operations(&[Partition], &[SENDER]);
+    expected.push(run.publish_update(SENDER));
+    run.run_for(1000);
+    run.apply_operations(&[Wipe, Heal, Restart], &[SENDER]);
+    run.run_for(2 * GAP_TIMEOUT_MS);
+    assert!(!run.list_gaps(SENDER).is_empty(), "precondition: the first update is in a gap");
+    run.assert_publications([1], &expected);
+}
+
+#[test]
+fn update_that_a_cut_off_host_has_queued_does_not_follow_the_newer_one_of_its_standby() {
+    let mut run = Script::new(5).start_run();
+    run.run_for(5000);
+    run.apply_operations(&[Partition], &[SENDER]);
+    run.simulation.apply_action(&Action::StartClone { node: SENDER });
+    let queued = run.publish_request(SENDER, create_reply("closed", &[])).unwrap();
+    assert_eq!(queued.state, UpdateState::Queued, "precondition: the host has not fenced");
+    run.run_for(5000);
+    run.switch_directory(SENDER);
+    run.apply_operations(&[Heal], &[SENDER]);
+    run.run_for(5000);
+    let newer = run.publish_request(SENDER, create_reply("open", &[])).unwrap().reference.unwrap();
+    run.run_for(5000);
+    run.resume_other_process(SENDER);
+    run.run_for(15_000);
+    assert_eq!(run.list_updates(1), [newer]);
+    assert_eq!(run.list_failure_causes(SENDER), [FailureCause::Overtaken]);
 }

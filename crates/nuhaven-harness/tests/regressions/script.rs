@@ -162,9 +162,14 @@ impl Run {
 
     /// Starts a new process on the other data directory of the cloned `node`.
     pub fn switch_directory(&mut self, node: usize) {
+        self.resume_other_process(node);
+        self.apply_operations(&[Operation::Kill, Operation::Restart], &[node]);
+    }
+
+    /// Suspends the process of the cloned `node`, and resumes that on its other data directory.
+    pub fn resume_other_process(&mut self, node: usize) {
         self.simulation.apply_action(&Action::SwitchClone { node });
         (self.logs[node], self.cursors[node]) = (Vec::new(), None);
-        self.apply_operations(&[Operation::Kill, Operation::Restart], &[node]);
     }
 
     /// Signs a roster version that adds the next `added_count` nodes, and starts them.

@@ -9,6 +9,7 @@ use crate::broadcast::Permission;
 use crate::fence::{Claim, FencePacket, FenceReply, MAX_REPLY_SLOTS, Proposal, Resolution, SignedRequest};
 use crate::flow::Allowances;
 use crate::message::{Header, Message};
+use crate::roster::Role;
 use crate::types::{Class, MemberId, MessageRef, Transmit};
 use crate::wire::{MAX_PULL_TARGETS, Packet, Target};
 
@@ -43,7 +44,8 @@ impl Engine {
         let Some(signing_key) = roster.get_active(sender).map(|member| member.keys.signing) else { return };
         let (federation, roster_version) = (roster.federation, roster.version);
         self.roster_sync.handle_advertisement(self.now.monotonic, sender, request.roster_version, &self.rosters);
-        if self.get_permission() == Permission::None || self.durability.is_backlogged() {
+        let is_witness = self.following.is_observer && self.get_role(sender) == Role::Voter;
+        if (self.get_permission() == Permission::None && !is_witness) || self.durability.is_backlogged() {
             return;
         }
         // Even a repeated request scans the sender's messages, and an `Accept` looks up each one.
@@ -51,6 +53,11 @@ impl Engine {
         let cost = message_cost * self.broadcast.count_sender_versions(sender);
         if sender != self.member_id && !self.try_charge(sender, cost) {
             return;
+        }
+        if is_witness {
+            let slots = self.list_proposal_slots(sender, signing_key);
+            let reply = FenceReply { nonce: request.nonce, roster_version, accepted: None, previous: None, slots };
+            return self.send_fence_answer(sender, FencePacket::Reply(reply));
         }
         let promised = self.acceptor.get_promise(sender, signing_key).map(|promise| promise.promised);
         if promised != Some(signed) {

@@ -7,6 +7,7 @@ use super::{FenceReply, Proposal, SignedRequest};
 use crate::flow::Timer;
 use crate::params::FaultModel;
 use crate::roster::Roster;
+use crate::timeouts::{REACHABILITY_TIMEOUT, VOTE_TIMEOUT};
 use crate::types::{MemberId, MessageRef};
 
 /// The transport repairs loss, so a retry serves a member that was down, was recovering or has fetched an original.
@@ -63,6 +64,8 @@ pub struct PrepareCount {
     pub unresolved_members: Vec<MemberId>,
     /// The slots that a quorum of the replies name.
     pub common_slots: Vec<MessageRef>,
+    /// How long after the quorum the `Prepare` still waits for the replies of witnesses, or for what they claim.
+    pub witness_timeout: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -79,6 +82,8 @@ pub struct Proposer {
     /// The signing key of each voter.
     members: BTreeMap<MemberId, [u8; 32]>,
     quorum: usize,
+    /// The observers, if there is only one voter. After its restore, they alone have its lost updates. They promise nothing.
+    witnesses: BTreeSet<MemberId>,
     /// The request, and the batch that makes it durable.
     request: Option<(SignedRequest, u64)>,
     /// Whether the fence awaits a quorum for the request.
@@ -104,6 +109,7 @@ impl Proposer {
         self.unanswered.retain(|member, _| members.contains_key(member));
         let added = members.iter().filter(|&(member, key)| self.members.get(member) != Some(key));
         self.unanswered.extend(added.map(|(&member, _)| (member, Retry::default())));
+        self.witnesses = roster.active_ids().filter(|id| members.len() == 1 && !members.contains_key(id)).collect();
         let model = FaultModel::with_defaults(members.len()).expect("a valid roster has a fault model");
         (self.quorum, self.members) = (model.node_count - model.byzantine_count - model.offline_count, members);
     }
@@ -112,13 +118,16 @@ impl Proposer {
         match step {
             FenceStep::Send(request, batch) => {
                 (self.request, self.is_awaited) = (Some((request, batch)), true);
-                self.unanswered = self.members.keys().map(|&member| (member, Retry::default())).collect();
+                let witnesses = self.witnesses.iter().filter(|_| request.request.tip.is_none() && !self.is_observer);
+                self.unanswered =
+                    self.members.keys().chain(witnesses).map(|&member| (member, Retry::default())).collect();
             }
             FenceStep::Finish(prepare) => {
                 // An earlier process has sent a restored request.
                 if self.request.is_none() {
                     self.unanswered.clear();
                 }
+                self.unanswered.retain(|member, _| self.members.contains_key(member));
                 (self.request, self.is_awaited) = (Some((prepare, 0)), false);
             }
         }
@@ -186,9 +195,10 @@ impl Proposer {
         self.verified.push_front(signed);
     }
 
-    /// Records a current reply whose proof is valid, if `member` is a voter.
+    /// Records a current reply whose proof is valid, if `member` is a voter or a witness that was asked.
     pub fn record_reply(&mut self, member: MemberId, reply: FenceReply) {
-        let Some((signed, _)) = self.request.filter(|_| self.members.contains_key(&member)) else { return };
+        let is_asked = self.members.contains_key(&member) || self.unanswered.contains_key(&member);
+        let Some((signed, _)) = self.request.filter(|_| is_asked) else { return };
         if signed.request.tip.is_none() || reply.accepted == Some(signed) {
             self.unanswered.remove(&member);
             if self.is_awaited {
@@ -232,9 +242,16 @@ impl Proposer {
                     }
                 }
             }
+            if self.witnesses.contains(&member) {
+                count.witness_timeout = count.witness_timeout.max(if is_held { Duration::ZERO } else { VOTE_TIMEOUT });
+                continue;
+            }
             reply_count += 1;
             count.unresolved_members.extend((!is_held && member != own_id).then_some(member));
             reply.slots.iter().for_each(|&slot| *slot_counts.entry(slot).or_default() += 1);
+        }
+        if self.witnesses.iter().any(|witness| self.unanswered.contains_key(witness)) {
+            count.witness_timeout = count.witness_timeout.max(REACHABILITY_TIMEOUT);
         }
         slot_counts.retain(|_, slot_count| *slot_count >= self.quorum);
         PrepareCount {

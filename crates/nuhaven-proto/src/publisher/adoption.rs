@@ -55,11 +55,9 @@ impl Publisher {
         if let Some(tip) = tip.filter(|_| !is_known) {
             tracing::info!(?tip, "another data directory of this member has signed updates");
             let original = fetched.get(&tip.id).cloned().or_else(|| context.log.storage.read_message(tip));
-            self.mark_overtaken_queue(
-                context.log,
-                context.now.unix_micros,
-                original.map_or(u64::MAX, |original| original.header().timestamp_micros()),
-            );
+            let tip_micros = original.map(|original| original.header().timestamp_micros());
+            self.mark_overtaken_queue(context.log, context.now.unix_micros, tip_micros.unwrap_or(u64::MAX));
+            self.mark_older_queue(context.log, context.now.unix_micros, tip_micros.or(self.other_fence_micros));
             let last_known = self.state.known_through.max(last_update.map(|last| last.slot.seq));
             self.state.restored_through = last_known;
         }
@@ -103,9 +101,10 @@ impl Publisher {
         stable.update
     }
 
-    /// After a stall, the stored base counts only if the members have confirmed it again.
+    /// After a stall or a refutation, the stored base counts only if the members have confirmed it again.
     fn choose_stable_base(&self, context: &mut Context<'_>) -> Base {
-        let stored = Some(self.state.base).filter(|_| self.is_base_confirmed || !self.stall.has_fenced);
+        let is_in_doubt = self.stall.has_fenced || self.stall.is_base_refuted;
+        let stored = Some(self.state.base).filter(|_| self.is_base_confirmed || !is_in_doubt);
         let bases = stored.into_iter().chain(self.find_stable_base(context));
         bases.max_by_key(|base| (base.update, base.slot)).unwrap_or_default()
     }
@@ -187,6 +186,18 @@ impl Publisher {
             let is_clock_behind = update.timestamp_micros().saturating_sub(now_micros) > super::keys::MAX_SKEW_MICROS;
             let may_be_older = update.timestamp_micros() <= active_at_micros || is_clock_behind;
             if update.accepted_at.is_none() && !update.is_overtaken && may_be_older {
+                self.outbox.modify(log, number, |update| update.is_overtaken = true);
+            }
+        }
+    }
+
+    /// Marks the queued updates that are older than the tip of another data directory, as at a cut-off host that a standby has
+    /// replaced. A `tip_micros` in the future shows only that one of the two clocks is wrong.
+    fn mark_older_queue(&mut self, log: &mut Log, now_micros: u64, tip_micros: Option<u64>) {
+        let tip_micros = tip_micros.filter(|&micros| micros <= now_micros);
+        for number in Vec::from_iter(self.outbox.iter_queued()) {
+            let update = self.outbox.get(number);
+            if !update.is_overtaken && Some(update.timestamp_micros()) < tip_micros {
                 self.outbox.modify(log, number, |update| update.is_overtaken = true);
             }
         }

@@ -104,6 +104,16 @@ fn add_payload_check(digest: &[u8], payload_digest: &[u8; 32]) -> RequestDigest 
     std::array::from_fn(|index| if index < 8 { digest[index] } else { check.as_bytes()[index] })
 }
 
+/// A gap in this node's own history, and the first update after it.
+#[derive(Clone, Copy)]
+pub(super) struct ClosedGap {
+    /// The horizon of the earlier gaps.
+    previous_horizon_micros: u64,
+    discovery_micros: u64,
+    /// The timestamp of that update.
+    successor_micros: u64,
+}
+
 /// An earlier update with the key and the content of a request.
 pub enum SameUpdate {
     InOutbox(Number),
@@ -196,9 +206,35 @@ impl Publisher {
     pub(super) fn open_gap(&mut self, log: &mut Log, now_micros: u64, last_seq: Seq) {
         let last_seq = self.state.open_gap.map_or(last_seq, |(seq, _)| seq.max(last_seq));
         self.state = SenderState { open_gap: Some((last_seq, now_micros)), ..self.date_gaps(log, now_micros) };
+        self.closed_gap = None;
         self.write_state(log);
         let offset = self.gap_clock_offset.insert(measure_clock_offset(log, now_micros));
         log.set_entry(EntryKind::GapClock.to_key(0), offset);
+    }
+
+    /// Bounds the times of the updates inside the last gap by the own update in `header`, which is about to be recorded.
+    ///
+    /// The clock of a lost host may have been behind, by at most the time from its last timestamp to the gap's discovery. Each
+    /// further update of that host thus lowers the horizon. Until the next write of the state, a restart keeps a higher one.
+    pub(super) fn bound_gap(&mut self, log: &mut Log, header: &Header) {
+        let (seq, timestamp_micros) = (header.origin_slot().seq, header.timestamp_micros());
+        let closed = self.state.open_gap.take_if(|(last, _)| seq > *last);
+        if let Some((_, discovery_micros)) = closed {
+            let previous_horizon_micros = self.state.gap_horizon_micros;
+            self.closed_gap =
+                Some(ClosedGap { previous_horizon_micros, discovery_micros, successor_micros: timestamp_micros });
+            self.state.gap_horizon_micros = previous_horizon_micros.max(timestamp_micros);
+            self.state.urgent_gap_horizon_micros = self.state.urgent_gap_horizon_micros.max(discovery_micros);
+        }
+        self.closed_gap.take_if(|_| self.own_terms.contains(&seq.term()));
+        if let Some(gap) = self.closed_gap {
+            let max_skew_micros = gap.discovery_micros.saturating_sub(timestamp_micros);
+            self.state.gap_horizon_micros =
+                gap.successor_micros.saturating_add(max_skew_micros).max(gap.previous_horizon_micros);
+        }
+        if closed.is_some() {
+            self.write_state(log);
+        }
     }
 
     /// Refuses a retry with an unknown key that this node may have forgotten.

@@ -211,7 +211,7 @@ impl Publisher {
             return;
         }
         if request.term > self.restored_term && !self.own_terms.contains(&request.term) {
-            self.has_other_directory = true;
+            self.other_fence_micros = self.other_fence_micros.max(Some(request.timestamp_micros));
             self.mark_overtaken_queue(context.log, context.now.unix_micros, request.timestamp_micros);
         }
         self.handle_term(context, request.term, request.tip.map(|_| request.roster_version));
@@ -286,13 +286,14 @@ impl Publisher {
     /// Precondition 1 needs only the quorum. After a disk loss or a restore, the other responsive members get a moment too,
     /// because beyond that precondition one of them may be the only witness.
     pub fn poll_prepare(&mut self, context: &Context<'_>, count: &PrepareCount, has_stragglers: bool) -> bool {
-        let &PrepareCount { has_replies, has_quorum, .. } = count;
-        let may_lack_witness = self.has_other_directory && (has_stragglers || !count.missing.is_empty());
+        let &PrepareCount { has_replies, has_quorum, witness_timeout, .. } = count;
+        let may_lack_witness = self.other_fence_micros.is_some() && (has_stragglers || !count.missing.is_empty());
         let (now, is_settled) = (context.now.monotonic, self.is_settled(context) && !may_lack_witness);
         let Phase::Preparing { quorum_at, replies_at, .. } = &mut self.phase else { return false };
         let is_overdue =
             has_replies && self.voting_time >= *replies_at.get_or_insert(self.voting_time) + ABANDON_TIMEOUT;
-        (has_quorum || is_overdue) && (now >= *quorum_at.get_or_insert(now) + get_query_time(context) || is_settled)
+        let timeout = witness_timeout.max(if is_settled { Duration::ZERO } else { get_query_time(context) });
+        (has_quorum || is_overdue) && now >= *quorum_at.get_or_insert(now) + timeout
     }
 
     /// Ends the `Prepare`. See [`Self::adopt_tip`] and [`PrepareCount::common_slots`].

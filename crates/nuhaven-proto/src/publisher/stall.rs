@@ -18,6 +18,8 @@ pub struct Stall {
     pub since: Duration,
     highest_stable: Option<Seq>,
     pub has_fenced: bool,
+    /// A quorum has reported to lack the stored base, as after a restore of the voters.
+    pub is_base_refuted: bool,
     /// A dependency of the first unstable update that an honest member lacks, and since when that has been so.
     pub lost: Option<(MessageRef, Duration)>,
 }
@@ -35,6 +37,7 @@ impl Publisher {
             self.stall =
                 Stall { highest_stable: stable_seq.max(self.stall.highest_stable), ..Stall::new(self.voting_time) };
         }
+        self.check_base_refutation(context);
         let duration = self.voting_time - self.stall.since;
         if duration < STALL_TIMEOUT || self.is_preparing() {
             return;
@@ -53,6 +56,21 @@ impl Publisher {
             // Saved updates are given up only for the sake of others.
             Some(loss) if self.outbox.get_unsaved_size().0 > 0 => self.fence_after_stall(context, Some(loss)),
             _ => {}
+        }
+    }
+
+    /// Fences without waiting for the timeout if a quorum lacks the stored base, so that the updates up to it are carried.
+    fn check_base_refutation(&mut self, context: &mut Context<'_>) {
+        if !self.is_base_confirmed
+            && !self.stall.is_base_refuted
+            && let Some(base) = self.state.base.slot
+            && context.stability.is_refuted_by_quorum(context.samples, base.slot)
+        {
+            tracing::warn!(?base, "a quorum lacks updates of this node that were stable");
+            self.stall.is_base_refuted = true;
+            if !self.is_preparing() {
+                self.start_fence(context);
+            }
         }
     }
 

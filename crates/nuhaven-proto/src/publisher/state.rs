@@ -40,7 +40,7 @@ pub struct SenderState {
     pub restored_through: Option<Seq>,
     /// All carriers of this roster version are renumbered, because members may have refused others.
     pub renumbered_version: u16,
-    /// The latest timestamp of an update after a gap. The keys of earlier updates may be inside that gap.
+    /// The latest time of an update after a gap. The keys of earlier updates may be inside that gap.
     pub gap_horizon_micros: u64,
     /// The time at which that gap was found. Only this bounds urgent updates, which may have passed the one after the gap.
     pub urgent_gap_horizon_micros: u64,
