@@ -35,5 +35,5 @@ Four older tests asserted the shared subject, and now assert the new one. The mo
 ## Cost and limits
 
 - A `Cancel` that references only the first alert of a chain no longer ends the latest revision. It warns.
-- An alert that is replayed after the log has pruned its `Cancel` applies again, because the state keeps no cancellations.
+- An alert that is replayed after the log has pruned its `Cancel` applied again, until [A11](bug-A11-replayed-alert-applies-again.md).
 - If a queued revision is deleted or fails, a sibling that was accepted in between has not ended their common alert. Publishing the sibling again ends it.

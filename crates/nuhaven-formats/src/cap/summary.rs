@@ -10,7 +10,7 @@ const SCANNED_NAMES: [&str; 6] = ["identifier", "sender", "sent", "status", "msg
 
 /// A hash of a `<sender>` and an `<identifier>`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct AlertName([u8; 16]);
+pub struct AlertName(pub [u8; 16]);
 
 impl AlertId {
     pub fn compute_name(&self) -> AlertName {
@@ -27,7 +27,7 @@ pub struct AlertSummary {
     /// The references of an `Update` or a `Cancel`.
     pub revised_names: Box<[AlertName]>,
     /// The `<sent>` in each of those references.
-    revised_times: Box<[Timestamp]>,
+    pub revised_times: Box<[Timestamp]>,
 }
 
 impl Alert {

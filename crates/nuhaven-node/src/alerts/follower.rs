@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::Alerts;
 use super::others::MAX_ALERT_COUNT;
 use super::own::{Order, OwnAlerts, OwnUpdate};
+use super::revisions::StoredRevisions;
 use super::rules::Derivation;
 use crate::api::{ApiResult, expand_prefix, wait_until_durable};
 use crate::driver::Handle;
@@ -84,6 +85,7 @@ struct OwnProgress {
     /// That of the current state at the last build, if own entries were lost. A later fetch may find them.
     partial_generation: Option<u64>,
     built_name_count: usize,
+    revisions: StoredRevisions,
 }
 
 #[derive(Default)]
@@ -97,16 +99,28 @@ struct OtherProgress {
 
 impl Follower {
     /// Runs until the node stops.
-    pub async fn follow_log(self) {
-        futures_util::future::join(self.clone().follow_own_alerts(), self.follow_other_alerts()).await;
+    pub async fn follow_log(self, revisions: StoredRevisions) {
+        futures_util::future::join(self.clone().follow_own_alerts(revisions), self.follow_other_alerts()).await;
     }
 
     /// The log and the current state report the errors that a pass gets.
-    async fn follow_own_alerts(self) {
-        let mut progress = OwnProgress::default();
+    async fn follow_own_alerts(self, revisions: StoredRevisions) {
+        let mut progress = OwnProgress { revisions, ..OwnProgress::default() };
         loop {
             if let Err(error) = self.update_own(&mut progress).await {
                 tracing::debug!(error = error.0.detail, "cannot update the index of own alerts");
+            }
+            let changes = progress.revisions.take_changes();
+            if !changes.is_empty() {
+                // It fails only if the engine has stopped.
+                _ = self
+                    .handle
+                    .call(move |event_loop| {
+                        changes
+                            .into_iter()
+                            .for_each(|(seq, revision)| event_loop.engine().store_revision(seq, revision));
+                    })
+                    .await;
             }
             _ = timeout(UPDATE_INTERVAL, self.alerts.0.own_request.notified()).await;
         }
@@ -211,9 +225,11 @@ impl Follower {
         while saved.count_names() < MAX_HISTORY_NAME_COUNT
             && let Some((updates, _)) = self.read_page(&mut range, &filter, Direction::Backward, convert_record).await?
         {
+            updates.iter().for_each(|update| progress.revisions.insert_update(update));
             updates.into_iter().for_each(|update| saved.insert_history(update));
         }
         self.read_entries(&selection, &filter, convert_record, |update| saved.apply_saved(update)).await?;
+        progress.revisions.iter_updates().for_each(|update| saved.insert_history(update));
         if !is_complete(&selection) {
             self.mark_outdated(progress);
         }
@@ -238,6 +254,7 @@ impl Follower {
             match self.read_page(&mut range, &filter, Direction::Forward, convert_record).await {
                 Ok(None) => break,
                 Ok(Some((updates, false))) => {
+                    updates.iter().for_each(|update| progress.revisions.insert_update(update));
                     let mut own = self.alerts.0.own.lock();
                     updates.into_iter().for_each(|update| own.apply_saved(update));
                     progress.cursor = Some(range.start);

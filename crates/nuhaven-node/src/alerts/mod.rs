@@ -4,7 +4,8 @@
 //! |---|---|
 //! | `own` | This member's alerts and subjects, saved or in the outbox |
 //! | `others` | The ids of other members' alerts, which only become links |
-//! | `follower` | Builds both from the log and the current state |
+//! | `revisions` | The latest own revisions, which outlive pruning |
+//! | `follower` | Builds the indexes from the log and the current state |
 //! | `rules` | The subject, the attributes and the links of an alert, and the entries that it ends |
 //! | `acceptance` | Derives and accepts an update in one step of the engine thread |
 
@@ -12,6 +13,7 @@ mod acceptance;
 mod follower;
 mod others;
 mod own;
+mod revisions;
 mod rules;
 
 use std::sync::Arc;
@@ -25,6 +27,7 @@ use nuhaven_proto::types::MessageId;
 use others::OtherAlerts;
 use own::OwnAlerts;
 use parking_lot::Mutex;
+pub use revisions::StoredRevisions;
 pub use rules::{Derivation, StatedFields};
 use tokio::sync::{Notify, watch};
 

@@ -290,8 +290,7 @@ fn concurrent_siblings_are_all_current() {
 
 /// The current state keeps no cancellations.
 #[test]
-#[should_panic(expected = "the cancelled alert is current again")]
-fn known_issue_alert_that_is_replayed_after_its_cancellation_is_pruned_stays_ended() {
+fn alert_that_is_replayed_after_its_cancellation_is_pruned_stays_ended() {
     let mut network = Network::start(2, set_minimal_age);
     publish_alert(&network.nodes[0], ALERT, "");
     publish_alert(&network.nodes[0], &create_revision("flood-2", "Cancel", &["flood-1"]), "");

@@ -1,12 +1,15 @@
 //! Routes between the current state, the outbox and the other members.
 
 use rand::RngExt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::{Engine, NodeState, OutboxEntry, PublishError, PublishRequest, UpdateState};
 use crate::current_state::{CurrentState, OwnChange, ShareQuery, Stage, StateJobResult, StatePacket, StateStore};
+use crate::durability::EntryKind;
 use crate::flow::Allowances;
-use crate::storage::Record;
-use crate::types::{Class, MemberId, Transmit};
+use crate::storage::{MAX_ENTRY_SIZE, Record, Recovered};
+use crate::types::{Class, MemberId, Seq, Transmit};
 use crate::verify::Verifier;
 use crate::wire::Packet;
 
@@ -91,6 +94,19 @@ impl Engine {
     /// yet to apply. After a proven loss, the remaining entries count as complete.
     pub fn is_own_state_complete(&self) -> bool {
         self.current_state.as_ref().is_none_or(|state| state.poll_own_entries(self.is_history_known()))
+    }
+
+    /// Sets or removes the summary of the own CAP revision `seq`, which outlives pruning. It skips one above [`MAX_ENTRY_SIZE`].
+    pub fn store_revision(&mut self, seq: Seq, summary: Option<impl Serialize>) {
+        let value = summary.map(|summary| postcard::to_allocvec(&summary).expect("every length is known"));
+        let value = value.as_deref().filter(|value| value.len() <= MAX_ENTRY_SIZE);
+        self.durability.log().append(Record::Entry(EntryKind::Revision.to_key(seq.0), value));
+        self.durability.log().request_sync();
+    }
+
+    /// Yields what [`Self::store_revision`] has stored.
+    pub fn decode_revisions<T: DeserializeOwned>(recovered: &Recovered) -> impl Iterator<Item = (Seq, T)> {
+        EntryKind::Revision.decode_entries(recovered).map(|(number, summary)| (Seq(number), summary))
     }
 
     /// Appends the record of a gap over slots or updates.
