@@ -1,0 +1,20 @@
+# The losses and wrong answers that release 0.9.0 stated as limits
+
+Each was judged again at 67b73a1f, by reading (model-labelled). None was run again. An attempt that a row names is an earlier one.
+
+| | Limit | Outcome |
+|---|---|---|
+| K2 | Messages that one member holds become a gap if their successors are pruned everywhere | No fix with what members store. The [attempt](bug-M15-single-holder-before-gap.md#the-attempt) delivered a second version. The gap is explicit |
+| K3 | History becomes a gap if its only holder is below about 10 kB/s, or over 3 s away | Some such limit must exist: a liar can imitate any rate, and blocks that sender's later updates while it is awaited. The limit can be lowered only at that [price](gap-deadline.md#large-messages-on-a-slow-link). The gap is explicit |
+| K4 | A catch-up beyond `max_size_mib` prunes a quiet sender's newest update first | The [attempt](bug-M45-catch-up-prunes-newest-update.md) broke totality. Pruning by timestamp would fix it, and needs another log format. An update with a subject now stays readable and citable as an entry |
+| K6 | A simulated run reported durability violations | [Traced](slow-disks.md#the-durability-violations-traced): nothing was lost, and the blocking reads behind the stall are gone. |
+| K11 | A retry is a second update after a step back of over a day, or after a slow clock is corrected while the node is down | The node sees the same readings in a harmless run: a wrong reading of 2099, or an outage. [Refusing in both](key-horizon.md) refuses every unknown key for good in the first. In the second it was built, and refused the requests in flight at a crash. It takes an expired key in addition |
+| K13 | History of releases up to 0.6.0 shows an update twice | [No complete fix](old-copies-and-damage.md): those headers do not say that they are copies. The doubtful records have `possible_duplicate` |
+| K14 | A marked checkpoint misses a fork at a node that has pruned the fork and skipped part of the ancestry | That node has no header of either, so it cannot tell a fork from an ancestor. [Refusing](checkpoint-marks.md#options) gives 410 for nearly every checkpoint at every new node. A fork needs a broken precondition |
+| K15 | A client that ignores `origin_seq` gets repeats or 410 if the node has pruned its entry's `seq` | Only the pruned carrier maps that `seq` to an update. Keeping the map takes memory per carrier without a bound, and a guess could skip updates. The shipped clients send `origin_seq` |
+| K27 | An equivocating key gets two ids under one `origin_seq` after a steep step or pruning | After a steep step, no honest voter of the new quorum need have seen the first id. After pruning, a fix needs every id forever: 5.5 GB a day at 2,000 updates/s. Refusing renumbered carriers would block honest senders for good |
+| K32 | A hand-written configuration without token sections or markers accepts the default tokens | It equals a valid released configuration. [Refusing it](bug-N8-removed-tokens-return.md) was built, and stopped upgraded nodes |
+| K48 | A disk loss around a key change or a steep step can fork a sender | The fence needs its quorum to share an honest member with the one that decided. Only a handover by the old quorum ensures that, and it would forbid revoking dead members |
+| K51 | Nodes show different `seq` values for a renumbered update | Keeping the `seq` needs voters that can compare the id. Otherwise two ids could share it, which ranks worse. `id` and `origin_seq` are equal everywhere |
+| K52 | A gap follows 5 s without service | One of 3,000 members is always offline, so any longer wait delays every returning node beyond totality. [60 s was the earlier rule](gap-deadline.md). The gap is explicit, and the current state is fetched |
+| K54 | A retry without `first_attempt` is a second update once its key has expired early | It is identical to a new request. Refusing new updates instead was the [earlier rule](key-horizon.md), and blocked a node for 30 days. The shipped clients send `first_attempt` |
