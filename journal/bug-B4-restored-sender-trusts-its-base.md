@@ -29,6 +29,9 @@ So a restart among members that are merely behind is unchanged. This fence renum
 
 `feedback_threshold` reports, as for a lost link, were not chosen: liars and a few slow members reach that at any restart.
 
+The first version also applied after a roster change. Stranded conversations then spread after about 3 s instead of 60. But `stranded_conversation_keeps_its_order_across_a_fault_between_two_carriers` then wiped its node before all had caught up with the step,
+which breaks precondition 1, although it found no violation. The rule now covers only a base that this process has never confirmed, and the tests of stranded updates still reach the stall.
+
 **What remains.** With fewer reports, or at a sender that has not restarted and so has confirmed its base, the stall timeout applies as before.
 
 ## Test

@@ -59,9 +59,11 @@ impl Publisher {
         }
     }
 
-    /// Fences without waiting for the timeout if a quorum lacks the stored base, so that the updates up to it are carried.
+    /// Fences without waiting for the timeout if a quorum lacks the base of an earlier process, so that the updates up to it
+    /// are carried.
     fn check_base_refutation(&mut self, context: &mut Context<'_>) {
         if !self.is_base_confirmed
+            && self.stall.highest_stable.is_none()
             && !self.stall.is_base_refuted
             && let Some(base) = self.state.base.slot
             && context.stability.is_refuted_by_quorum(context.samples, base.slot)
