@@ -48,7 +48,6 @@ impl Channel {
         }
         if is_report_requested {
             self.path_mtu.record_request(nonce);
-            self.liveness.margin = context.get_response_margin();
             self.liveness.record_request(context.now, nonce);
         }
     }

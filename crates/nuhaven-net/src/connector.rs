@@ -40,7 +40,7 @@ pub struct Connector {
     attempt_count: usize,
     first_attempt_time: Duration,
     last_attempt_time: Duration,
-    pub next_attempt_time: Duration,
+    next_attempt_time: Duration,
     /// An unauthenticated route that the next attempt also takes.
     pub route_hint: Option<Route>,
     resolver: Resolver,
@@ -99,6 +99,11 @@ impl Connector {
         self.peer_key.replace(PeerKey::new(&context.identity, id, transport_key)).flatten()
     }
 
+    /// `margin` extends the timeout of an unanswered attempt.
+    pub fn get_next_attempt_time(&self, margin: Duration) -> Duration {
+        self.next_attempt_time + if self.attempt_count > 0 { margin } else { Duration::ZERO }
+    }
+
     pub fn send_initiation(&mut self, context: &mut Context, id: MemberId, member: &Member) {
         let timeout = RETRY_TIMEOUTS_MILLIS[self.attempt_count.min(RETRY_TIMEOUTS_MILLIS.len() - 1)];
         let routes = self.select_routes(context, member);
@@ -107,7 +112,7 @@ impl Connector {
         }
         self.attempt_count += 1;
         self.last_attempt_time = context.now;
-        self.next_attempt_time = context.now + Duration::from_millis(timeout) + context.get_response_margin();
+        self.next_attempt_time = context.now + Duration::from_millis(timeout);
         if self.initiator.is_none() {
             context.key_exchange_count += 1;
             self.initiator =

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use nuhaven_proto::hop_delay::{Hops, TransportDelays};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::MemberId;
 
@@ -44,7 +43,8 @@ pub struct Context {
     pub uplink_backlog: usize,
     /// A confirmed queue in the uplink delays this node's requests, so no session times out.
     pub is_uplink_draining: bool,
-    pub delays: TransportDelays,
+    /// How much longer than in an unloaded network a peer may take to respond.
+    pub response_margin: Duration,
     /// Number of handshake steps so far that needed X25519. It bounds the work of one call.
     pub key_exchange_count: u64,
     pub parity_until: Duration,
@@ -89,7 +89,7 @@ impl Context {
             memory: MemoryUsage::default(),
             uplink_backlog: 0,
             is_uplink_draining: false,
-            delays: TransportDelays::default(),
+            response_margin: Duration::ZERO,
             key_exchange_count: 0,
             parity_until: Duration::ZERO,
             paced_until: Duration::ZERO,
@@ -114,16 +114,6 @@ impl Context {
     /// Returns whether the socket has the address family of `address`.
     pub fn can_send_to(&self, address: SocketAddr) -> bool {
         self.local_ip == Ipv6Addr::UNSPECIFIED || address.is_ipv4() == self.local_ip.is_ipv4()
-    }
-
-    /// Returns how much longer than in an unloaded network a peer may take to respond.
-    pub fn get_response_margin(&self) -> Duration {
-        self.delays.hop_delay.get_margin(Hops::RoundTrip)
-    }
-
-    /// Returns how much later than it intends this process may send, because it waits for its CPU.
-    pub fn get_send_margin(&self) -> Duration {
-        self.delays.cpu_delay.get_margin(Hops::One)
     }
 
     pub fn record_loss(&mut self) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::{cmp::Reverse, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use nuhaven_proto::hop_delay::TransportDelays;
+use nuhaven_proto::hop_delay::{Hops, TransportDelays};
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::prefetch::prefetch_value;
 use nuhaven_proto::roster::{MAX_MEMBER_COUNT, Roster};
@@ -117,9 +117,9 @@ impl Endpoint {
     /// Extends the timeouts and the pacer's credit, so that the queues of an overloaded network cause no further work.
     pub fn set_delays(&mut self, delays: TransportDelays) {
         let PeerTable { context, scheduler, uplink, .. } = &mut self.table;
-        context.delays = delays;
-        scheduler.send_margin = context.get_send_margin();
-        uplink.iter_mut().for_each(|uplink| uplink.send_margin = context.get_send_margin());
+        context.response_margin = delays.hop_delay.get_margin(Hops::RoundTrip);
+        scheduler.send_margin = delays.cpu_delay.get_margin(Hops::One);
+        uplink.iter_mut().for_each(|uplink| uplink.send_margin = scheduler.send_margin);
     }
 
     /// Sets whether a host that the roster does not list can offer a newer roster. A node needs that only while it lacks
@@ -359,6 +359,7 @@ impl PeerTable {
             self.peers[id.index()] = Some(Box::new(Peer::new(id, self.roster.members[id.index()].clone())));
         }
         let peer = self.peers[id.index()].as_mut()?;
+        peer.set_margin(self.context.response_margin);
         let result = update(peer, &mut self.context);
         for lane in peer.poll_sendable_lanes(&mut self.context).iter() {
             if !peer.scheduled_lanes.contains(lane) {

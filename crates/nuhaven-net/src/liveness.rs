@@ -32,7 +32,7 @@ pub struct Liveness {
     pub round_trip_time: Duration,
     /// The time since which a request has been outstanding and no report has arrived.
     pub unanswered_since: Option<Duration>,
-    /// The last value of [`crate::context::Context::get_response_margin`]. It extends each timeout and interval.
+    /// See [`crate::peer::Peer::set_margin`].
     pub margin: Duration,
     state: State,
     last_request_nonce: u32,

@@ -57,6 +57,7 @@ pub struct Peer {
     /// The start of an earlier wait for an answer, if that timed out and nothing has arrived since.
     failed_since: Option<Duration>,
     last_received: Duration,
+    margin: Duration,
     /// Set once the member is revoked. Until then its existing sessions carry control packets, and no handshake runs.
     pub close_time: Option<Duration>,
     introduced_key: Option<Box<IntroducedKey>>,
@@ -91,6 +92,7 @@ impl Peer {
             demand_until: Duration::ZERO,
             failed_since: None,
             last_received: Duration::ZERO,
+            margin: Duration::ZERO,
             close_time: None,
             introduced_key: None,
             scheduled_lanes: LaneSet::default(),
@@ -139,6 +141,14 @@ impl Peer {
         let listed_key = self.connector.replace_key(context, self.id, introduction.transport_key);
         self.introduced_key =
             Some(Box::new(IntroducedKey { introduction, expiry: context.now + PEER_TIMEOUT, listed_key }));
+    }
+
+    /// Extends the running timeouts by the time that a round trip spends in queues, so they shrink again with it.
+    pub fn set_margin(&mut self, margin: Duration) {
+        if !margin.is_zero() || !self.margin.is_zero() {
+            self.margin = margin;
+            self.sessions.iter_mut().flatten().for_each(|session| session.set_margin(margin));
+        }
     }
 
     pub fn has_introduced_key(&self) -> bool {
@@ -440,7 +450,7 @@ impl Peer {
 
     fn get_handshake_deadline(&self) -> Option<Duration> {
         let start = self.sessions[0].as_ref().map_or(Some(Duration::ZERO), |session| session.get_replacement_time())?;
-        let deadline = start.max(self.connector.next_attempt_time);
+        let deadline = start.max(self.connector.get_next_attempt_time(self.margin));
         let has_demand = deadline < self.demand_until || !self.queues.filter_non_empty(LaneSet::ALL).is_empty();
         (has_demand && self.close_time.is_none()).then_some(deadline)
     }

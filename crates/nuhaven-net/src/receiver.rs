@@ -85,7 +85,7 @@ impl Receiver {
     fn insert_sequence(&mut self, context: &Context, prefix: Prefix) -> bool {
         let is_new = self.missing.accept_number(prefix.sequence, context.arrival_time);
         self.record_prefix(context, prefix);
-        self.report_time.get_or_insert(context.now + MAX_REPORT_DELAY);
+        self.report_time.get_or_insert(context.now + MAX_REPORT_DELAY + context.response_margin);
         is_new
     }
 

@@ -57,6 +57,8 @@ pub struct Sender {
     last_burst_time: Duration,
     /// The time between the last two bursts of a steady stream, whose next burst exposes a loss without a probe.
     stream_gap: Duration,
+    /// Delays tail probes and report requests in an overloaded network, whose steady streams have gaps of that order.
+    pub margin: Duration,
 }
 
 struct SentPacket {
@@ -110,6 +112,7 @@ impl Sender {
             tail_probe_time: None,
             last_burst_time: Duration::ZERO,
             stream_gap: Duration::ZERO,
+            margin: Duration::ZERO,
         }
     }
 
@@ -209,7 +212,8 @@ impl Sender {
 
     /// Returns whether the datagram of the last record is to request a report.
     pub fn needs_report(&self, now: Duration, is_burst_end: bool) -> bool {
-        self.bytes_since_request >= self.window.get_report_bytes() || is_burst_end && now >= self.next_request_time
+        self.bytes_since_request >= self.window.get_report_bytes()
+            || is_burst_end && now >= self.next_request_time + self.margin
     }
 
     pub fn record_request(&mut self, now: Duration) {
@@ -283,13 +287,13 @@ impl Sender {
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
-        find_earliest([self.tail_probe_time, self.resume_time])
+        find_earliest([self.tail_probe_time.map(|time| time + self.margin), self.resume_time])
     }
 
     /// Ends a delay that has elapsed. Returns true if a tail probe is to be sent now.
     pub fn handle_timeout(&mut self, now: Duration) -> bool {
         self.resume_time.take_if(|time| *time <= now);
-        self.tail_probe_time.take_if(|time| *time <= now).is_some() && !self.records.is_empty()
+        self.tail_probe_time.take_if(|time| *time + self.margin <= now).is_some() && !self.records.is_empty()
     }
 
     /// The time at which the oldest packet was first sent.

@@ -34,7 +34,7 @@ impl HopDelay {
 /// What the transport needs to tell queues from failures and from a slow uplink.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TransportDelays {
-    /// The greater of the network's delay and this node's own.
+    /// The greater of the network's delay and `cpu_delay`.
     pub hop_delay: HopDelay,
     /// The part of this node's own delay in which it waits for its CPU.
     pub cpu_delay: HopDelay,

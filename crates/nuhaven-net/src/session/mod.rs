@@ -87,6 +87,11 @@ impl Session {
         self.channel.liveness.get_unresponsive_time()
     }
 
+    pub fn set_margin(&mut self, margin: Duration) {
+        self.channel.liveness.margin = margin;
+        self.sender.iter_mut().for_each(|sender| sender.margin = margin);
+    }
+
     pub fn is_validated(&self) -> bool {
         self.challenge.is_none()
     }
@@ -254,7 +259,6 @@ impl Session {
         if let Some((report, lost_ranges)) = self.receiver.poll_report(now) {
             self.channel.send_datagram(context, wire::REPORT, false, |output| report.write_to(output, lost_ranges));
         }
-        self.channel.liveness.margin = context.get_response_margin();
         if context.is_uplink_draining {
             self.channel.liveness.postpone_timeout(now);
         }

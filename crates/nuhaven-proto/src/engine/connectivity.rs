@@ -187,7 +187,7 @@ impl Engine {
                 false => samples.current().thresholds.commit_threshold.into(),
             };
             self.limits.hop_delay = self.hop_delays.update_estimate(now, voters, quorum_size);
-            self.liveness.hop_delay = self.limits.hop_delay;
+            self.liveness.hop_delay = self.hop_delays.get_adjacent_delay();
             self.following.hop_delay = self.limits.hop_delay;
             self.publisher.hop_delay = self.limits.hop_delay;
         }

@@ -53,7 +53,13 @@ impl Engine {
         let voters =
             samples.voters().iter().copied().filter(|voter| voter.member != self.member_id).filter(is_subscribed);
         let voters = voters.map(|voter| (voter, self.liveness.is_responsive(now, voter.member)));
-        let members = self.stream_times.list_due_probes(now, voters, self.liveness.median_round_trip_time(), renewal);
+        let members = self.stream_times.list_due_probes(
+            now,
+            voters,
+            self.liveness.median_round_trip_time(),
+            self.liveness.hop_delay,
+            renewal,
+        );
         list_voters(&members).into_iter().for_each(|voter| self.stream_times.record_probe(now, voter));
         members
     }

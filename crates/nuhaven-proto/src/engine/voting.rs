@@ -49,7 +49,7 @@ impl Engine {
                 if self.allowances.try_charge_frame(now, &self.limits, peer, bytes.len()) =>
             {
                 self.transit_delays.record_frame(now, voter, stream, sent_at_ms);
-                Frame::peek_hop_delay(&bytes).inspect(|&delay| self.hop_delays.record_report(now, voter, delay));
+                self.hop_delays.record_frame(now, voter, Frame::peek_hop_delay(&bytes));
                 self.voter_inputs.push((peer, VoterInput::Frame(bytes)));
             }
             (Some(_), _) => self.counters.refused_requests += 1,

@@ -14,8 +14,6 @@ const UNLOADED_DELAY: Duration = Duration::from_millis(40);
 /// The time constant of a node's own delay, and the most that one sample contributes to it.
 const SMOOTHING_TIME: Duration = Duration::from_millis(500);
 const MAX_GAIN: f64 = 0.5;
-/// The time constant with which the estimate falls. What has waited in the queues must arrive before the timeouts shrink.
-const DECAY_TIME: Duration = Duration::from_secs(2);
 /// A busy voter sends several frames in this time.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -25,9 +23,8 @@ pub struct HopDelayEstimator {
     cpu_delay: Duration,
     sampled_at: Duration,
     /// The last delay that each voter has stated, and its arrival time. Indexed by [`Voter::number`].
-    reports: Vec<Option<(Duration, Duration)>>,
+    reports: Vec<(Duration, Duration)>,
     estimate: Duration,
-    estimated_at: Duration,
 }
 
 impl HopDelayEstimator {
@@ -36,9 +33,14 @@ impl HopDelayEstimator {
         self.own_delay
     }
 
+    /// Returns the delay of the hops to and from this node: the estimate, or its own wait for the CPU. Its own full
+    /// link does not count, because that loses packets, whose repair must stay prompt.
+    pub fn get_adjacent_delay(&self) -> HopDelay {
+        to_hop_delay(self.estimate.max(self.cpu_delay))
+    }
+
     pub fn get_transport_delays(&self) -> TransportDelays {
-        let [hop_delay, cpu_delay] = [self.estimate.max(self.own_delay), self.cpu_delay].map(to_hop_delay);
-        TransportDelays { hop_delay, cpu_delay }
+        TransportDelays { hop_delay: self.get_adjacent_delay(), cpu_delay: to_hop_delay(self.cpu_delay) }
     }
 
     /// Records how late the present batch starts, how long the latest frames were in transit, and the age of the oldest
@@ -55,14 +57,15 @@ impl HopDelayEstimator {
         }
     }
 
-    pub fn record_report(&mut self, now: Duration, voter: Voter, delay: Duration) {
+    /// Records the delay in a frame. A voter of release 0.9.0 states none, and counts as fast.
+    pub fn record_frame(&mut self, now: Duration, voter: Voter, delay: Option<Duration>) {
         let number = usize::from(voter.number);
-        self.reports.resize(self.reports.len().max(number + 1), None);
-        self.reports[number] = Some((delay, now));
+        self.reports.resize(self.reports.len().max(number + 1), Default::default());
+        self.reports[number] = (delay.unwrap_or_default(), now);
     }
 
-    /// Returns the delay within which `quorum_size` of `voters` work. One without a recent report counts with this node's
-    /// own delay, so the estimate grows in a network that is too slow to send frames.
+    /// Returns the delay within which `quorum_size` of `voters` work. A silent one may be idle or too slow to send frames, so
+    /// its last report counts only as far as this node has that delay too.
     pub fn update_estimate(
         &mut self,
         now: Duration,
@@ -70,20 +73,74 @@ impl HopDelayEstimator {
         quorum_size: usize,
     ) -> HopDelay {
         let get_delay = |voter: Voter| {
-            let report = self.reports.get(usize::from(voter.number)).copied().flatten();
-            report
-                .filter(|&(_, received_at)| now < received_at + REPORT_LIFETIME)
-                .map_or(self.own_delay, |(delay, _)| delay)
+            let (delay, received_at) = self.reports.get(usize::from(voter.number)).copied().unwrap_or_default();
+            if now < received_at + REPORT_LIFETIME { delay } else { delay.min(self.own_delay) }
         };
         let mut delays = Vec::from_iter(voters.map(get_delay));
         let rank = quorum_size.min(delays.len()).checked_sub(1);
-        let quorum_delay = rank.map_or(Duration::ZERO, |rank| *delays.select_nth_unstable(rank).1);
-        let elapsed = now - std::mem::replace(&mut self.estimated_at, now);
-        self.estimate = quorum_delay.max(self.estimate.div_f64(1.0 + elapsed.div_duration_f64(DECAY_TIME)));
+        self.estimate = rank.map_or(Duration::ZERO, |rank| *delays.select_nth_unstable(rank).1);
         to_hop_delay(self.estimate)
     }
 }
 
 fn to_hop_delay(total_delay: Duration) -> HopDelay {
     HopDelay(total_delay.saturating_sub(UNLOADED_DELAY))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(50);
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn list_voters() -> impl Iterator<Item = Voter> {
+        (0..10).map(|number| Voter { number, ..Voter::default() })
+    }
+
+    /// The first `slow_count` of ten voters state a second at time zero. The quorum is seven.
+    fn create_estimator(slow_count: u16) -> HopDelayEstimator {
+        let mut estimator = HopDelayEstimator::default();
+        for voter in list_voters() {
+            estimator.record_frame(Duration::ZERO, voter, Some(SECOND * u32::from(voter.number < slow_count)));
+        }
+        estimator
+    }
+
+    fn record_batches(estimator: &mut HopDelayEstimator, batch_count: u32, frame_delay: Duration) -> Duration {
+        for _ in 0..batch_count {
+            estimator.record_batch(estimator.sampled_at + STEP, Duration::ZERO, frame_delay, Duration::ZERO);
+        }
+        estimator.sampled_at
+    }
+
+    #[test]
+    fn estimate_rises_only_if_every_quorum_has_a_slow_voter() {
+        let estimates = [3, 4].map(|slow_count| create_estimator(slow_count).update_estimate(STEP, list_voters(), 7));
+        assert_eq!(estimates, [HopDelay::default(), HopDelay(SECOND - UNLOADED_DELAY)]);
+    }
+
+    #[test]
+    fn own_delay_alone_does_not_raise_the_estimate_even_among_silent_voters() {
+        let mut estimator = create_estimator(0);
+        let now = record_batches(&mut estimator, 200, SECOND);
+        assert_eq!(estimator.update_estimate(now, list_voters(), 7), HopDelay::default());
+        assert_eq!(estimator.get_adjacent_delay(), HopDelay::default());
+    }
+
+    #[test]
+    fn estimate_lasts_without_frames_until_the_own_delay_falls() {
+        let mut estimator = create_estimator(10);
+        let now = record_batches(&mut estimator, 200, SECOND);
+        assert!(estimator.update_estimate(now, list_voters(), 7).0 > SECOND * 9 / 10);
+        let now = record_batches(&mut estimator, 40, Duration::ZERO);
+        assert_eq!(estimator.update_estimate(now, list_voters(), 7), HopDelay::default());
+    }
+
+    #[test]
+    fn pause_of_the_process_is_no_queue() {
+        let (mut estimator, pause) = (HopDelayEstimator::default(), 60 * SECOND);
+        estimator.record_batch(pause, pause, pause, pause);
+        assert_eq!(estimator.own_delay(), 2 * UNLOADED_DELAY);
+    }
 }

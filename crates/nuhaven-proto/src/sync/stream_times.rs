@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use crate::hop_delay::{HopDelay, Hops};
 use crate::sample::{Samples, Voter};
 use crate::timeouts::{LAG_TIMEOUT, RENEWAL_INTERVAL};
 use crate::types::MemberId;
@@ -178,11 +179,13 @@ impl StreamTimes {
     ///
     /// While the quorum's time is overdue, silent voters are retried, for [`LAG_TIMEOUT`] after that time or after the last
     /// call with [`Renewal::Suspended`]. Voters whose frames arrive late are not, so an overload causes no more probes than an idle network.
+    /// No probe makes a time more recent than the queues allow, so `hop_delay` extends the intervals, but never a proof.
     pub fn list_due_probes(
         &mut self,
         now: Duration,
         voters: impl Iterator<Item = (Voter, bool)>,
         round_trip_time: Duration,
+        hop_delay: HopDelay,
         renewal: Renewal,
     ) -> Vec<MemberId> {
         if renewal == Renewal::Suspended {
@@ -190,21 +193,22 @@ impl StreamTimes {
             return Vec::new();
         }
         let is_older = |time: Option<Duration>, age: Duration| time.is_none_or(|time| now >= time + age);
+        let margin = hop_delay.get_margin(Hops::RoundTrip);
         // The replies are due after `RENEWAL_INTERVAL`, so that a satellite link leaves a round as much time as any other.
-        let interval = RENEWAL_INTERVAL - round_trip_time.min(RENEWAL_INTERVAL / 2);
-        let retry_delay = interval.min(round_trip_time + REPLY_SLACK);
+        let interval = RENEWAL_INTERVAL - round_trip_time.min(RENEWAL_INTERVAL / 2) + margin;
+        let retry_delay = interval.min(round_trip_time + REPLY_SLACK + margin);
         let may_retry = is_older(self.quorum_time, RENEWAL_INTERVAL)
             && !is_older(self.quorum_time.max(Some(self.suspended_at)), LAG_TIMEOUT);
         let needs_all_voters = is_older(self.quorum_time, RENEWAL_INTERVAL * 3 / 2);
         let is_due = |&(voter, is_responsive): &(Voter, bool)| {
             let StreamTime { complete_as_of, last_frame, is_counted, probed_at, .. } = *self.get_stream(voter);
             let is_outdated = is_older(complete_as_of[0].max(complete_as_of[1]), interval);
-            match last_frame.filter(|frame| now < frame.applied_at + RENEWAL_INTERVAL) {
+            match last_frame.filter(|frame| now < frame.applied_at + RENEWAL_INTERVAL + margin) {
                 // The first frame after a silence is dated by the earlier probe, and so are its successors until the next.
                 Some(frame) => {
                     let is_imprecise =
                         renewal == Renewal::Precise && frame.applied_at > frame.min_send_time + 2 * retry_delay;
-                    (is_outdated || is_imprecise) && is_older(probed_at, RENEWAL_INTERVAL)
+                    (is_outdated || is_imprecise) && is_older(probed_at, RENEWAL_INTERVAL + margin)
                 }
                 // A member that follows, recovers or is about to return has no capacity to spare.
                 None if (is_counted == Some(false) || !is_responsive) && !needs_all_voters => false,
@@ -269,6 +273,7 @@ mod tests {
                 now,
                 voters.into_iter().map(|voter| (voter, true)),
                 ROUND_TRIP_TIME,
+                HopDelay::default(),
                 Renewal::Precise,
             );
             members.iter().for_each(|&member| self.times.record_probe(now, self.samples.get_voter(member).unwrap()));
