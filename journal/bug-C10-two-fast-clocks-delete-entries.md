@@ -16,9 +16,9 @@ That timestamp is in the table, so a restart does not change it. If one listing 
 | Delete at once, and fetch again when the clock falls below a deleted expiry | If all clocks were ahead, no holder is left. Release 0.9.0 deletes state files with a new kind of change, so the expiry could not be stored. |
 | Delete a fixed time after the expiry | A clock can be ahead by any amount. |
 
-**Tests.** `entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks` replaces the test of C2, which expected the deletion. `listing_omits_the_entries_that_have_expired_by_two_clocks` and `partial_fetch_replaces_an_expired_entry_at_the_ceiling` cover the rest.
+**Tests.** `entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks` replaces the test of C2, which expected the deletion. `listing_omits_the_entries_that_have_expired_by_three_clocks` and `partial_fetch_replaces_an_expired_entry_at_the_ceiling` cover the rest.
 
 **Cost.** A sender of expiring entries with ever new subjects now holds its ceiling at every node: up to 320 MiB of disk, and 420 bytes of memory per entry. Queries and listings scan those entries. Neither was measured.
 After a rollback, 0.9.0 removes the expired ones at the sender's next record, before it checks its limit.
 
-**What remains.** A node that fetches while the clocks of the sender and of `feedback_threshold` listers are ahead gets no such entry, and does not name the sender. Liars count among those listers.
+**What remains.** [C12](bug-C12-own-listing-omits-live-entry.md) adds the requester's clock. A node that fetches while its own clock and those of the sender and of `feedback_threshold` listers are ahead gets no such entry, and does not name the sender. Liars count among those listers.

@@ -14,7 +14,7 @@ use crate::message::Header;
 use crate::recorded::RecordedUpdates;
 use crate::roster::{RosterHash, RosterHistory};
 use crate::sample::Samples;
-use crate::types::{MemberId, MessageId, MessageRef, Slot};
+use crate::types::{MemberId, MessageId, MessageRef, Now, Slot};
 use crate::verify::Verifier;
 
 /// Computing the lag takes time linear in the number of chains.
@@ -196,9 +196,10 @@ impl CurrentState {
     }
 
     /// The roster must be confirmed. Other senders' missing ranges wait for `is_ready`, because each further gap would extend them.
-    pub fn advance_fetch(&mut self, now: Duration, is_ready: bool, samples: &Samples) {
+    pub fn advance_fetch(&mut self, now: Now, is_ready: bool, samples: &Samples) {
         self.fetch.advance_round(&mut FetchContext {
-            now,
+            now: now.monotonic,
+            unix_micros: now.unix_micros,
             member_id: self.member_id,
             is_ready,
             store: self.store.as_mut(),

@@ -32,6 +32,7 @@ const MAX_ROUND_BYTES: u64 = 4 << 20;
 
 pub struct FetchContext<'a> {
     pub now: Duration,
+    pub unix_micros: u64,
     pub member_id: MemberId,
     pub is_ready: bool,
     pub store: &'a mut dyn StateStore,
@@ -244,7 +245,8 @@ impl Fetch {
         }
         for voter in voters.iter().filter(|voter| voter.is_in_committee || is_committee_late) {
             query.replies.entry(voter.member).or_insert_with(|| {
-                self.requests.push((voter.member, self.nonce, StateRequest::List(query.ranges.clone())));
+                let request = StateRequest::List(query.ranges.clone(), Some(context.unix_micros));
+                self.requests.push((voter.member, self.nonce, request));
                 None
             });
         }

@@ -146,7 +146,8 @@ pub enum StatePacket {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StateRequest {
-    List(Vec<MissingRange>),
+    /// With the requester's wall clock in Unix microseconds, except in release 0.9.0. No listing omits what is live by it.
+    List(Vec<MissingRange>, #[serde(deserialize_with = "crate::wire::decode_appended_field")] Option<u64>),
     Pull(Vec<MessageRef>),
 }
 
@@ -192,7 +193,7 @@ pub fn get_listing_size(range_count: usize) -> usize {
 impl StatePacket {
     pub(crate) fn is_within_limits(&self) -> bool {
         match self {
-            Self::Request(_, StateRequest::List(ranges)) => {
+            Self::Request(_, StateRequest::List(ranges, _)) => {
                 ranges.len() <= MAX_QUERY_RANGES && ranges.iter().all(|range| range.first.seq <= range.last)
             }
             Self::Request(_, StateRequest::Pull(references)) => references.len() <= MAX_PULL_REFERENCES,

@@ -10,6 +10,7 @@ use crate::sample::Samples;
 use crate::test_support::{create_key, create_roster, create_signed_roster, create_slot};
 use crate::verify::BatchVerifier;
 
+const UNIX_MICROS: u64 = 1_800_000_000_000_000;
 const MEMBER_COUNT: u16 = 600;
 const SENDER: u16 = 7;
 
@@ -116,6 +117,7 @@ fn run_fetch_with_log(
         store.durable_end = get_durable_end(now);
         fetch.advance_round(&mut FetchContext {
             now,
+            unix_micros: UNIX_MICROS,
             member_id: MemberId(0),
             is_ready: true,
             store: &mut store,
@@ -132,7 +134,10 @@ fn run_fetch_with_log(
 
 fn answer_request(request: &StateRequest, listing: Listing, messages: &[&Message]) -> Option<StateReply> {
     Some(match request {
-        StateRequest::List(_) => StateReply::Listings(vec![Some(listing)]),
+        StateRequest::List(_, unix_micros) => {
+            assert_eq!(*unix_micros, Some(UNIX_MICROS));
+            StateReply::Listings(vec![Some(listing)])
+        }
         StateRequest::Pull(_) => StateReply::Messages(messages.iter().map(|message| message.bytes().clone()).collect()),
     })
 }
@@ -217,7 +222,7 @@ fn round_ends_after_one_timeout_of_each_silent_lister() {
         Completeness::Missing,
         |_| Seq(0),
         |_, request| match request {
-            StateRequest::List(_) => {
+            StateRequest::List(..) => {
                 listing_count += 1;
                 answer_request(request, create_listing(Completeness::Complete, &Vec::from_iter(&messages)), &[])
             }
@@ -270,4 +275,19 @@ fn failure_causes_are_stored_as_variants_that_release_0_9_0_decodes() {
         assert!(matches!((bytes[0], bytes.len()), (1, 33) | (3, 1)), "{cause:?}: {bytes:?}");
         assert_eq!(postcard::from_bytes(&bytes), Ok(cause));
     }
+}
+
+#[test]
+fn list_request_of_release_0_9_0_has_no_clock() {
+    let create_packet = |unix_micros| {
+        crate::wire::Packet::State(Box::new(StatePacket::Request(
+            1,
+            StateRequest::List(vec![create_range()], unix_micros),
+        )))
+    };
+    let [old_bytes, new_bytes] = [None, Some(UNIX_MICROS)].map(|unix_micros| create_packet(unix_micros).encode());
+    let old_bytes = &old_bytes[..old_bytes.len() - 1];
+    assert!(new_bytes.starts_with(old_bytes));
+    assert_eq!(crate::wire::Packet::decode(old_bytes), Some(create_packet(None)));
+    assert_eq!(crate::wire::Packet::decode(&new_bytes), Some(create_packet(Some(UNIX_MICROS))));
 }

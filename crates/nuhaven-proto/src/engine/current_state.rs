@@ -63,7 +63,7 @@ impl Engine {
         });
         state.check_own_reports(now, is_ready, reported_heads);
         if can_fetch {
-            state.advance_fetch(now, is_ready, broadcast.samples());
+            state.advance_fetch(self.now, is_ready, broadcast.samples());
         }
         for (peer, request) in state.poll_requests(now, &self.limits) {
             self.send_packet(peer, &Packet::State(Box::new(request)));

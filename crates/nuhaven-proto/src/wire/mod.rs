@@ -132,7 +132,7 @@ impl Packet {
 }
 
 /// The packet of an earlier release ends before this field.
-fn decode_appended_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+pub(crate) fn decode_appended_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
     input: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(input).unwrap_or_default())

@@ -109,7 +109,8 @@ impl CurrentState {
     /// A requester asks again after a failure, and so does this node's own fetch.
     pub fn run_job(&self, job: StateJob, unix_micros: u64) -> StateJobResult {
         match job {
-            StateJob::Answer(StateRequest::List(ranges)) => {
+            StateJob::Answer(StateRequest::List(ranges, requester_micros)) => {
+                let unix_micros = unix_micros.min(requester_micros.unwrap_or(u64::MAX));
                 StateJobResult::Answered(self.list_ranges(&ranges, unix_micros).ok().map(StateReply::Listings))
             }
             StateJob::Answer(StateRequest::Pull(references)) => {
@@ -161,8 +162,8 @@ impl CurrentState {
                 rosters.current().roster().get_active(sender)?;
                 let (completeness, table) =
                     (table.get_status(sender).get_completeness(first), table.senders.get(&sender));
-                // A fetch need not pull what has expired by the sender's clock and by those of `feedback_threshold` members.
-                // If one listing decides, it omits nothing, because this node may be the sender.
+                // A fetch need not pull what has expired by the clocks of the sender, the requester and this node. If one
+                // listing decides, those can be two hosts, so it omits nothing.
                 let is_decisive = rosters.current().roster().thresholds.feedback_threshold == 1;
                 let expired_micros =
                     table.filter(|_| !is_decisive).map(|table| table.get_last_timestamp_micros().min(unix_micros));

@@ -256,7 +256,7 @@ fn partial_fetch_replaces_an_expired_entry_at_the_ceiling() {
 }
 
 #[test]
-fn listing_omits_the_entries_that_have_expired_by_two_clocks() {
+fn listing_omits_the_entries_that_have_expired_by_three_clocks() {
     let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
     let messages = [(0, 1), (1, 1500), (1000, 1500)].map(|(index, expires_micros)| {
         let subject = index.to_string();
@@ -267,14 +267,22 @@ fn listing_omits_the_entries_that_have_expired_by_two_clocks() {
     apply_fetch(&state, get_missing_range(&state), &messages[..2]);
     store.deliver_messages(&messages[2..]);
     let range = MissingRange { first: create_slot(1, 0), last: messages[2].header().slot().seq, min_end: Seq(0) };
-    let list_entry_ids =
-        |unix_micros| match state.run_job(StateJob::Answer(StateRequest::List(vec![range])), unix_micros) {
-            StateJobResult::Answered(Some(StateReply::Listings(mut listings))) => {
-                Vec::from_iter(listings.remove(0).unwrap().entries.iter().map(|entry| entry.id))
-            }
-            _ => panic!("expected listings"),
-        };
-    for (voter_count, unix_micros, first_index) in [(10, 2000, 1), (10, 0, 0), (1, 2000, 0)] {
+    let list_entry_ids = |unix_micros, requester_micros| match state
+        .run_job(StateJob::Answer(StateRequest::List(vec![range], requester_micros)), unix_micros)
+    {
+        StateJobResult::Answered(Some(StateReply::Listings(mut listings))) => {
+            Vec::from_iter(listings.remove(0).unwrap().entries.iter().map(|entry| entry.id))
+        }
+        _ => panic!("expected listings"),
+    };
+    let cases = [
+        (10, 2000, Some(2000), 1),
+        (10, 2000, None, 1),
+        (10, 2000, Some(0), 0),
+        (10, 0, Some(2000), 0),
+        (1, 2000, None, 0),
+    ];
+    for case @ (voter_count, unix_micros, requester_micros, first_index) in cases {
         let create_member = |index: u8| {
             let (keys, address) = (NodeKey::from_seed([index; 32]).public_keys(), format!("member-{index}.invalid:1"));
             let role = if index < voter_count { Role::Voter } else { Role::Observer };
@@ -283,11 +291,7 @@ fn listing_omits_the_entries_that_have_expired_by_two_clocks() {
         let roster =
             SignedRoster::create_single_authority([0; 32], (0..10).map(create_member).collect(), Budget::DEFAULT);
         EngineStateStore(state.clone(), drop).set_rosters(&RosterHistory::new(roster.unwrap(), &[]).unwrap());
-        assert_eq!(
-            list_entry_ids(unix_micros),
-            list_ids(&messages[first_index..]),
-            "{voter_count} voters at {unix_micros}"
-        );
+        assert_eq!(list_entry_ids(unix_micros, requester_micros), list_ids(&messages[first_index..]), "{case:?}");
     }
 }
 
@@ -354,7 +358,7 @@ fn member_that_has_skipped_a_carrier_lists_its_entry_for_a_rebuild() {
     state.apply_log().unwrap();
     disk.flip_bit(FileId::State(0), 100, 0).unwrap();
     assert!(matches!(state.read_by_id(original.header().id()), Err(ReadError::EntryChanged)));
-    let request = StateRequest::List(vec![get_missing_range(&state)]);
+    let request = StateRequest::List(vec![get_missing_range(&state)], None);
     let StateJobResult::Answered(Some(StateReply::Listings(listings))) = lister.run_job(StateJob::Answer(request), 0)
     else {
         panic!("expected listings");
