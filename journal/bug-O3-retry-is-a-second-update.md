@@ -33,4 +33,7 @@ The node stores a generated key for each, because an outbox id finds its update 
 | Drop them with their messages, in the merges | The retained history of a small node has keys for a third of its share, so the stated count would still not hold. |
 | Find such updates through the index of deliveries | The most promising. Generated keys need a recognizable form, and a queued reply must keep a pruned link. After a rollback, 0.9.0 would not know these outbox ids. |
 
+A second reading (model-labelled) built none either. The third option forgets an outbox id with its message, so a client that follows a queued update would get 404 for a saved one, and might publish it again. That trades one duplicate for another.
+Both the id and the key need a record in a finite share. It would also help only raw HTTP clients, because the shipped ones send a key with every update, and `first_attempt` with every retry.
+
 Test: `known_issue_o3_updates_without_a_key_displace_the_keys_of_others`.

@@ -2,6 +2,7 @@
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
 use nuhaven_oracle::{Failure, Response};
+use nuhaven_proto::engine::{Link, PublishRequest};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::storage::DeliveryNotes;
 use nuhaven_proto::types::MessageRef;
@@ -9,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::network::{Network, RequestExt};
 use crate::prepared_log::{read_records, sign_message, start_with_deliveries};
-use crate::script::{Run, Script, TOTALITY_MS};
+use crate::script::{Run, Script, TOTALITY_MS, contains_bytes, create_content};
 
 fn assert_verified_links_are_delivered_earlier(run: &Run) {
     for node in run.list_honest_nodes() {
@@ -164,4 +165,40 @@ fn unknown_link_is_refused_only_after_a_proof_that_follows_the_request() {
     run.run_for(TOTALITY_MS);
     assert!(!run.simulation.get_engine(DELAYED).may_deliver_later(Default::default(), arrived_at));
     run.finish(&[]);
+}
+
+/// A restarted node queues a reply to an update that was saved during its recovery, and then one to its backlog. It gets the
+/// backlog, and prunes it before it gets the later update.
+#[test]
+fn queued_replies_keep_links_that_arrive_after_the_recovery_or_are_pruned_before_their_turn() {
+    const RESTARTED: usize = 6;
+    const TEXTS: [&str; 2] = ["saved before the start", "saved during the recovery"];
+    let withhold_texts = |run: &mut Run, texts: &'static [&str]| {
+        run.drop_packets(&[RESTARTED], move |packet| {
+            packet.receiver.index() == RESTARTED && texts.iter().any(|text| contains_bytes(packet, text.as_bytes()))
+        });
+    };
+    let mut run = Script::new(7).with_retention(1000, &[0, 1, 2, 3, 4, 5]).start_run();
+    run.run_for(TOTALITY_MS);
+    withhold_texts(&mut run, &TEXTS);
+    let mut links = Vec::new();
+    for (sender, operations) in [(0, &[Kill, Restart][..]), (1, &[])] {
+        links.push(run.publish_request(sender, create_content(TEXTS[sender], &[])).unwrap().reference.unwrap());
+        run.run_for(1000);
+        run.apply_operations(operations, &[RESTARTED]);
+        run.run_for(2000);
+    }
+    assert!(!run.is_ready(RESTARTED), "precondition: it recovers");
+    for link in links.iter().rev() {
+        let (links, content) = (vec![Link { id: link.id, update: None }], create_content(&format!("{link:?}"), &[]));
+        run.publish_request(RESTARTED, PublishRequest { links, may_queue: true, ..content.into() }).unwrap();
+    }
+    withhold_texts(&mut run, &TEXTS[1..]);
+    run.run_for(6 * TOTALITY_MS);
+    assert!(run.is_ready(RESTARTED) && !run.is_retained(RESTARTED, links[0].id), "precondition: the backlog is pruned");
+    assert_eq!(run.list_failure_causes(RESTARTED), [], "before the later update");
+    run.pass_all_packets();
+    run.run_for(2 * TOTALITY_MS);
+    assert_eq!(run.list_failure_causes(RESTARTED), [], "after the later update");
+    assert!(run.iter_deliveries(0).flat_map(|delivery| delivery.header.links()).eq(links.into_iter().rev()));
 }

@@ -151,6 +151,7 @@ impl Engine {
             is_overloaded: self.is_overloaded(),
             is_disconnected: self.liveness.is_disconnected(),
             is_recovering: self.recovery.is_some(),
+            freshness: self.get_freshness(),
             may_sign: self.may_sign(),
             quorum_version: self.confirmation.quorum_version,
             idle_latency: estimate_idle_latency(

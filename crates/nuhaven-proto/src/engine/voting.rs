@@ -255,6 +255,9 @@ impl Engine {
             content_key: None,
         };
         self.durability.log().append(Record::Delivery(&header, &notes));
+        if !is_repeat && duplicate_of.is_none() {
+            self.publisher.resolve_queued_links(self.durability.log(), header.origin());
+        }
         let outputs = self.durability.hold_outputs();
         outputs.repeat_count += u64::from(is_repeat);
         outputs.deliveries.extend((!is_repeat).then_some(header));

@@ -15,7 +15,7 @@ use crate::durability::{EntryKind, Log};
 use crate::message::{AttributeValues, Attributes, Header, Message, OutboxId, Priority, RequestDigest};
 use crate::recorded::RecordedUpdates;
 use crate::storage::{Record, Recovered};
-use crate::types::{KeyHash, MessageRef, Seq};
+use crate::types::{KeyHash, MessageId, MessageRef, Seq};
 
 /// The number of an update, which ascends in the order of acceptance.
 pub type Number = u64;
@@ -108,6 +108,11 @@ impl Update {
         self.header().map(Header::payload_size).or(self.request().map(|request| request.payload_size)).unwrap_or(0)
     }
 
+    fn iter_unresolved_links(&self) -> impl Iterator<Item = MessageId> {
+        let links = self.request().into_iter().flat_map(|request| &request.links);
+        links.filter(|link| link.update.is_none()).map(|link| link.id)
+    }
+
     fn attribute_values(&self) -> AttributeValues<'_> {
         let signed = self.header().map(Header::attribute_values);
         signed.or_else(|| Some(self.request()?.attributes.decode())).unwrap_or_default()
@@ -128,10 +133,11 @@ pub struct Outbox {
     updates: BTreeMap<Number, Update>,
     next_number: Number,
     by_key: BTreeSet<(KeyHash, Number)>,
-    by_id: BTreeMap<crate::types::MessageId, Number>,
+    by_id: BTreeMap<MessageId, Number>,
     queued: BTreeSet<Number>,
     queued_urgent: BTreeSet<Number>,
     queued_by_subject: BTreeSet<(Box<str>, Number)>,
+    queued_by_unresolved_link: BTreeSet<(MessageId, Number)>,
     /// The pending and saved updates.
     signed: BTreeMap<Seq, Number>,
     /// The queued and pending updates, and the size of their payloads.
@@ -185,8 +191,13 @@ impl Outbox {
         self.updates.len() - self.queued.len() - self.signed.len()
     }
 
-    pub fn iter_queued(&self) -> impl Iterator<Item = Number> + '_ {
+    pub fn iter_queued(&self) -> impl DoubleEndedIterator<Item = Number> + '_ {
         self.queued.iter().copied()
+    }
+
+    /// Yields the queued updates that cite `id` without knowing its slot.
+    pub fn iter_by_unresolved_link(&self, id: MessageId) -> impl Iterator<Item = Number> + '_ {
+        self.queued_by_unresolved_link.range((id, 0)..=(id, Number::MAX)).map(|&(_, number)| number)
     }
 
     /// Returns whether no queued update must be signed before `request`, which is queued as `number` or else new.
@@ -230,7 +241,7 @@ impl Outbox {
     }
 
     /// Finds a signed update in any state.
-    pub fn find_by_id(&self, id: crate::types::MessageId) -> Option<Number> {
+    pub fn find_by_id(&self, id: MessageId) -> Option<Number> {
         self.by_id.get(&id).copied()
     }
 
@@ -299,6 +310,7 @@ impl Outbox {
             (Some(_), _) => {}
             (None, None) => {
                 self.queued.insert(number);
+                self.queued_by_unresolved_link.extend(update.iter_unresolved_links().map(|id| (id, number)));
                 self.queued_urgent.extend((priority == Priority::Urgent).then_some(number));
                 self.queued_by_subject.extend(subject.map(|subject| (subject.into(), number)));
             }
@@ -328,6 +340,7 @@ impl Outbox {
         let AttributeValues { subject, priority, .. } = update.attribute_values();
         if self.queued.remove(&number) {
             self.queued_urgent.remove(&number);
+            update.iter_unresolved_links().for_each(|id| _ = self.queued_by_unresolved_link.remove(&(id, number)));
             subject.into_iter().for_each(|subject| _ = self.queued_by_subject.remove(&(subject.into(), number)));
         }
         if let Some(reference) = update.reference() {

@@ -10,12 +10,13 @@ use super::outbox::{Body, Number, Request};
 use super::requests::OVERLOAD_MEMORY;
 use super::{Context, Phase, Publisher};
 use crate::current_state::OwnChange;
+use crate::durability::Log;
 use crate::fence::MAX_CARRIER_CHAINS;
 use crate::keys::verify_signature;
-use crate::message::{CarrierDraft, Content, Draft, Header, Message, Prior};
+use crate::message::{CarrierDraft, Content, Draft, Header, Message, OutboxId, Prior};
 use crate::stability::Subject;
 use crate::timeouts::{GAP_DEADLINE, LOSS_TIMEOUT, STALL_TIMEOUT};
-use crate::types::{MessageRef, Seq, Slot};
+use crate::types::{MessageId, MessageRef, Seq, Slot};
 
 /// Bounds the signatures of one pass over the queue.
 const MAX_SIGNATURES_PER_PASS: usize = 256;
@@ -102,6 +103,9 @@ impl Publisher {
             Some(id) => match self.poll_entry_links(context, number) {
                 Poll::Pending => self.limit_state_wait(state_wait_start, accepted_at.unwrap_or_default()),
                 Poll::Ready(true) => return true,
+                Poll::Ready(false) if self.may_deliver_link(context, number, id) => self
+                    .limit_state_wait(state_wait_start, accepted_at.unwrap_or_default())
+                    .map_err(|_| FailureCause::UnknownLink(id)),
                 Poll::Ready(false) => Err(FailureCause::UnknownLink(id)),
             },
             None => match self.poll_share(context, &request) {
@@ -123,6 +127,32 @@ impl Publisher {
             Some(Err(cause)) => self.fail_update(context.log, number, cause),
         }
         true
+    }
+
+    /// Returns whether the unknown link `id` of the queued update `number` may have been saved before that was accepted. A
+    /// recovery delivers only what was saved before its start. One proof of being current covers the whole queue.
+    fn may_deliver_link(&mut self, context: &Context<'_>, number: Number, id: MessageId) -> bool {
+        if OutboxId::parse(id).is_some() || self.find_in_outbox(id).is_some() {
+            return false;
+        }
+        self.link_wait.take_if(|(last_number, _)| *last_number < number);
+        let last_number = self.outbox.iter_queued().next_back().unwrap_or(number);
+        let (_, start) = *self.link_wait.get_or_insert((last_number, context.now.monotonic));
+        !context.freshness.is_proven_since(start)
+    }
+
+    /// Stores the delivered `update` in the links of the queued updates, because the log may prune it before their turn.
+    pub fn resolve_queued_links(&mut self, log: &mut Log, update: MessageRef) {
+        for number in Vec::from_iter(self.outbox.iter_by_unresolved_link(update.id)) {
+            self.outbox.modify(log, number, |queued| {
+                let Body::Unsigned(request) = &mut queued.body else { return };
+                request
+                    .links
+                    .iter_mut()
+                    .filter(|link| link.id == update.id)
+                    .for_each(|link| link.update = Some(update));
+            });
+        }
     }
 
     /// A signed update cannot be skipped, so what it cites must be able to spread without its sender. An update of the
