@@ -275,11 +275,12 @@ impl Engine {
         (self.broadcast.has_announcements() || has_resumed).then_some(self.timers.frame.ready_at)
     }
 
-    /// It is shorter while there is little to batch, and longer if the uplink cannot carry the frames.
+    /// It is shorter while there is little to batch, and longer if the uplink cannot carry the frames or the CPUs are overloaded.
     fn get_vote_interval(&self) -> Duration {
         let by_load = (INTERVAL_PER_CHAIN * self.announcer.last_element_count as u32
             + INTERVAL_PER_ANCESTOR * self.announcer.last_ancestor_count)
-            .clamp(self.limits.min_vote_interval, self.limits.vote_interval);
+            .clamp(self.limits.min_vote_interval, self.limits.vote_interval)
+            .max(self.hop_delays.min_interval());
         by_load.max(Duration::from_secs_f64(
             self.announcer.last_byte_count as f64 / (self.limits.uplink_rate * VOTE_UPLINK_SHARE),
         ))
@@ -287,7 +288,9 @@ impl Engine {
 
     pub(super) fn get_batch_interval(&self) -> Duration {
         let share = self.get_vote_interval().div_duration_f64(self.limits.vote_interval);
-        self.limits.batch_interval.mul_f64(share.min(1.0))
+        // A follower takes long batches for a lack of CPU.
+        let min_interval = self.hop_delays.min_interval() * u32::from(!self.following.is_following());
+        self.limits.batch_interval.mul_f64(share.min(1.0)).max(min_interval)
     }
 
     pub(super) fn start_frame(&mut self) {

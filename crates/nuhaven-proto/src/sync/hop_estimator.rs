@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::hop_delay::{HopDelay, TransportDelays};
+use crate::hop_delay::{HopDelay, Hops, TransportDelays};
 use crate::sample::Voter;
 
 /// The timeouts of an unloaded network allow for this delay per hop: two default batch intervals.
@@ -14,6 +14,10 @@ const UNLOADED_DELAY: Duration = Duration::from_millis(40);
 /// The time constant of a node's own delay, and the most that one sample contributes to it.
 const SMOOTHING_TIME: Duration = Duration::from_millis(500);
 const MAX_GAIN: f64 = 0.5;
+/// At this interval, a batch's packets already cost little beside its messages, and three votes take a quarter of totality's limit.
+const MAX_INTERVAL: Duration = Duration::from_millis(400);
+/// The time constant with which the interval falls. It spans a decision, since the load arrives in waves of that period.
+const INTERVAL_DECAY_TIME: Duration = Duration::from_secs(4);
 /// A busy voter sends several frames in this time.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -21,6 +25,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 pub struct HopDelayEstimator {
     own_delay: Duration,
     cpu_delay: Duration,
+    min_interval: Duration,
     sampled_at: Duration,
     /// The last delay that each voter has stated, and its arrival time. Indexed by [`Voter::number`].
     reports: Vec<(Duration, Duration)>,
@@ -39,6 +44,12 @@ impl HopDelayEstimator {
         to_hop_delay(self.estimate.max(self.cpu_delay))
     }
 
+    /// The least interval of batches and frames. While this node and a quorum wait for their CPUs, a decision loses more time
+    /// to that than to longer intervals, which need fewer packets. See `journal/bug-X1-congestion-collapse.md`.
+    pub fn min_interval(&self) -> Duration {
+        self.min_interval
+    }
+
     pub fn get_transport_delays(&self) -> TransportDelays {
         TransportDelays { hop_delay: self.get_adjacent_delay(), cpu_delay: to_hop_delay(self.cpu_delay) }
     }
@@ -49,12 +60,15 @@ impl HopDelayEstimator {
         let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
         let gain = elapsed.div_duration_f64(SMOOTHING_TIME).min(MAX_GAIN);
         // The socket is emptied for each batch, so its latest frames do not show how long the others have waited.
-        let own_sample = frame_delay.max(lateness) + sync_delay;
+        let own_sample = frame_delay.max(lateness + self.min_interval / 2) + sync_delay;
         for (delay, sample) in [(&mut self.own_delay, own_sample), (&mut self.cpu_delay, lateness)] {
             // A pause of the process yields a single long sample, and a queue a series of them.
             let sample = sample.min(4 * UNLOADED_DELAY.max(*delay));
             *delay = delay.mul_f64(1.0 - gain) + sample.mul_f64(gain);
         }
+        let lost_time = to_hop_delay(self.cpu_delay.min(self.estimate)).get_margin(Hops::Decision);
+        let decayed_interval = self.min_interval.div_f64(1.0 + elapsed.div_duration_f64(INTERVAL_DECAY_TIME));
+        self.min_interval = decayed_interval.max(lost_time.min(MAX_INTERVAL));
     }
 
     /// Records the delay in a frame. A voter of release 0.9.0 states none, and counts as fast.
@@ -135,6 +149,18 @@ mod tests {
         assert!(estimator.update_estimate(now, list_voters(), 7).0 > SECOND * 9 / 10);
         let now = record_batches(&mut estimator, 40, Duration::ZERO);
         assert_eq!(estimator.update_estimate(now, list_voters(), 7), HopDelay::default());
+    }
+
+    #[test]
+    fn intervals_grow_only_while_this_node_and_a_quorum_are_slow() {
+        for (slow_count, lateness, expected) in
+            [(10, SECOND, MAX_INTERVAL), (3, SECOND, Duration::ZERO), (10, Duration::ZERO, Duration::ZERO)]
+        {
+            let mut estimator = create_estimator(slow_count);
+            estimator.update_estimate(Duration::ZERO, list_voters(), 7);
+            (1..10).for_each(|index| estimator.record_batch(index * SECOND, lateness, SECOND, Duration::ZERO));
+            assert_eq!(estimator.min_interval(), expected);
+        }
     }
 
     #[test]
