@@ -302,7 +302,7 @@ impl Config {
         let uplink_mbit = if uplink_mbit == 0.0 { UNPACED_UPLINK_MBIT } else { uplink_mbit };
         Settings {
             vote_interval: vote_interval_ms.map(Duration::from_millis),
-            batch_interval: batch_interval_ms.map_or(Settings::default().batch_interval, Duration::from_millis),
+            batch_interval: batch_interval_ms.map(Duration::from_millis),
             uplink_bytes_per_second: (uplink_mbit * BYTES_PER_MBIT) as u64,
             is_relay: relay,
             ..Settings::default()

@@ -167,12 +167,11 @@ impl ScenarioArguments {
     }
 
     pub(super) fn to_settings(&self) -> Settings {
-        let defaults = Settings::default();
         Settings {
             vote_interval: self.vote_interval_ms.map(Duration::from_millis),
-            batch_interval: self.batch_interval_ms.map_or(defaults.batch_interval, Duration::from_millis),
+            batch_interval: self.batch_interval_ms.map(Duration::from_millis),
             is_relay: !self.no_relay,
-            ..defaults
+            ..Settings::default()
         }
     }
 }

@@ -12,8 +12,9 @@ const BURST_ITERATIONS: u32 = 200;
 const MAX_READ_INTERVAL: Duration = Duration::from_millis(40);
 /// Approximate kernel memory of a datagram on top of its size.
 const DATAGRAM_OVERHEAD: u64 = 1024;
-/// The receive buffer must hold this many times the traffic that is expected between two reads.
-const BUFFER_HEADROOM: f64 = 8.0;
+/// The receive buffer must hold this many times the traffic that is expected between two reads. With the
+/// recommended buffer, a full-size node at peak then reads once per batch.
+const BUFFER_HEADROOM: f64 = 6.0;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Derives how long the socket may stay unread from the size of its buffer and the recent traffic.
@@ -59,7 +60,7 @@ mod tests {
     fn read_interval_shrinks_with_the_buffer() {
         let received = Traffic { wire_bytes: 9_999_999, ..Traffic::default() };
         let get_interval = |buffer_size| ReadInterval::default().update(Duration::from_secs(1), &received, buffer_size);
-        assert_eq!([0, 800_000, 8 << 20].map(get_interval), [TICK, Duration::from_millis(10), MAX_READ_INTERVAL]);
+        assert_eq!([0, 600_000, 8 << 20].map(get_interval), [TICK, Duration::from_millis(10), MAX_READ_INTERVAL]);
     }
 
     #[test]

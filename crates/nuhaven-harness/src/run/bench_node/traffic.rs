@@ -81,7 +81,7 @@ impl Traffic {
         let (messages, units, by_slot, start, is_stopping) = Default::default();
         let mut traffic = Self {
             vote_interval: settings.get_base_vote_interval(roster.thresholds.sample_size),
-            batch_interval: settings.batch_interval,
+            batch_interval: settings.get_batch_interval(roster.thresholds.sample_size),
             roster_summary: RosterSummary { version: roster.version, digest: signed_roster.digest() },
             topology: Topology::new(&roster),
             by_sender: vec![Vec::new(); scenario.node_count()],
