@@ -1,11 +1,15 @@
 //! States in which a node must still request a message or a vote, or cast one, for the sake of totality.
 
+use std::collections::BTreeSet;
+
 use nuhaven_proto::engine::{Mode, NodeState};
 use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use nuhaven_proto::wire::{Answer, ChainVotes, Frame, Packet, Target};
 
 use crate::node::*;
+
+const READY: [u32; 4] = [1, 1, 0, 0];
 
 fn send_explicit_votes(node: &mut Node, ranks: impl IntoIterator<Item = usize>, message: &Message, votes: Votes) {
     let frame = Frame { explicit: vec![(message.header().reference(), votes)], ..Frame::default() };
@@ -82,6 +86,36 @@ fn unbound_vote_is_queried_until_its_voter_answers() {
     node.send_control(voter, &Packet::Answers(vec![answer]));
     node.run_steps(10);
     assert_eq!(count_queries(&mut node, 3000), 0);
+}
+
+/// Returns the voters that `node` has queried since the last call, after `step_count` further steps.
+fn list_queried_voters(node: &mut Node, step_count: usize) -> BTreeSet<MemberId> {
+    node.run_steps(step_count);
+    node.sent_packets.drain(..).filter(|(_, packet)| matches!(packet, Packet::Query(_))).map(|(peer, _)| peer).collect()
+}
+
+#[test]
+fn other_version_of_an_equivocator_is_queried_only_once_it_may_have_an_honest_ready_vote() {
+    let (mut node, held) = Node::start_voting();
+    let other = node.sign_message(None, 77);
+    node.send_control(SENDER, &Packet::Evidence(held.header().bytes().clone(), other.header().bytes().clone()));
+    node.send_ends(0..250, &other, ECHOED);
+    node.send_ends(250..500, &held, ECHOED);
+    node.send_ends(0..FEEDBACK_THRESHOLD - 1, &other, READY);
+    assert_eq!(list_queried_voters(&mut node, 500), BTreeSet::new());
+    node.send_ends([FEEDBACK_THRESHOLD - 1], &other, READY);
+    assert!(
+        list_queried_voters(&mut node, 10).is_superset(&node.voters[..FEEDBACK_THRESHOLD].iter().copied().collect())
+    );
+}
+
+#[test]
+fn commits_of_a_delayed_message_are_queried_only_once_they_are_overdue() {
+    let (mut node, held) = Node::start_voting();
+    node.run_steps(200);
+    node.send_ends(0..FEEDBACK_THRESHOLD, &held, COMMITTED);
+    assert_eq!(list_queried_voters(&mut node, 0), BTreeSet::new());
+    assert!(list_queried_voters(&mut node, 20).len() >= COMMIT_THRESHOLD);
 }
 
 #[test]

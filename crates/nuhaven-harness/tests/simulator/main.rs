@@ -5,6 +5,7 @@ mod bounds;
 mod budget;
 mod byzantine;
 mod catch_up;
+mod control_traffic;
 mod faults;
 mod following;
 mod forgotten_echoes;

@@ -1,6 +1,7 @@
 //! This node's votes and deliveries, in the form in which peers get them.
 
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use super::Broadcast;
 use super::chain::Version;
@@ -39,28 +40,31 @@ impl Broadcast {
     }
 
     /// Returns the chains that have changed since the last call, in ascending order.
-    pub fn take_announcements(&mut self) -> Vec<Announcement> {
+    pub fn take_announcements(&mut self, stall_timeout: Duration) -> Vec<Announcement> {
         self.unannounced_chains.sort_unstable();
         self.unannounced_chains.dedup();
         let mut announcements = Vec::with_capacity(self.unannounced_chains.len());
         for chains in self.unannounced_chains.chunks(PREFETCH_BATCH_SIZE) {
             chains.iter().for_each(|chain| self.frontier.prefetch_chains(chain.sender));
             self.prefetch_versions(chains.iter().copied());
-            announcements.extend(chains.iter().map(|&chain| self.create_announcement(chain)));
+            announcements.extend(chains.iter().map(|&chain| self.create_announcement(chain, stall_timeout)));
         }
         self.unannounced_chains.clear();
         self.must_restart_stream = false;
         announcements
     }
 
-    fn create_announcement(&self, first: Slot) -> Announcement {
+    fn create_announcement(&self, first: Slot, stall_timeout: Duration) -> Announcement {
         let last = self.frontier.get_chain(first);
         // The id at the end of a gap may be unknown. The index then tells peers what exists, and binds to no version.
         let tip = last.map(|last| MessageRef { slot: last.last, id: last.last_id.unwrap_or_default() });
         let delivered = tip.map(|tip| Branch { tip, ends: [tip.slot.end(); 4] });
         // At start-up, chains are announced before their first evaluation.
-        let is_forked = self.forked_chains.contains(&first) || self.is_forked(first);
+        // With evidence, some subscribers hold another version, and would have to query each vote that has only a tag.
+        let is_forked =
+            self.forked_chains.contains(&first) || self.is_forked(first) || self.evidence.covers_chain(first);
         let (mut branch, mut explicit) = (delivered.filter(|_| !is_forked), Vec::new());
+        let mut ready_prefix = None;
         if let Some(chain) = self.get_chain(first) {
             let (mut ends, mut length) = ([chain.next_index; 4], 0);
             for (position, version) in chain.versions.iter().enumerate().take_while(|_| !is_forked) {
@@ -79,6 +83,12 @@ impl Broadcast {
             }
             if length > 0 {
                 branch = Some(Branch { tip: chain.get_reference(length - 1), ends });
+                if chain.is_ahead_of_others(self.now, stall_timeout, ends) {
+                    let ends = ends.map(|end| end.min(ends[1]));
+                    let position = (ends[1] - chain.next_index).checked_sub(1);
+                    let create_prefix = |position| Branch { tip: chain.get_reference(position as usize), ends };
+                    ready_prefix = position.map(create_prefix).or(delivered);
+                }
             }
             // An echo that follows a decided message without one is beyond the branch's echoes.
             let is_omitted_echo = |version: &Version| version.index >= ends[0] && version.votes.contains(Votes::ECHO);
@@ -86,7 +96,14 @@ impl Broadcast {
             explicit = chain.list_vote_tips(first_position, Seq::MAX_INDEX);
         }
         explicit.extend(tip.filter(|_| is_forked).map(|tip| (tip, Votes::DELIVERED)));
-        Announcement { chain: first, delivered, branch, explicit, restarts_stream: self.must_restart_stream }
+        Announcement {
+            chain: first,
+            delivered,
+            branch,
+            ready_prefix,
+            explicit,
+            restarts_stream: self.must_restart_stream,
+        }
     }
 
     /// Returns this node's votes up to `slot`, for a query of `peer`.

@@ -39,6 +39,10 @@ impl EvidenceSet {
         self.slots.contains(&slot)
     }
 
+    pub fn covers_chain(&self, first: Slot) -> bool {
+        self.slots.range(first..).next().is_some_and(|slot| slot.chain() == first)
+    }
+
     /// A hash of the set of keys, for comparison with peers.
     pub fn digest(&self) -> u64 {
         self.digest

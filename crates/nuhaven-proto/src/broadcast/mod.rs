@@ -17,6 +17,7 @@
 //! | `announcement` | This node's votes, as subscribers get them |
 //! | `prefetching` | Cache hints for a batch of slots |
 //! | `progress` | What is missing or stalled |
+//! | `unbound_votes` | Whether a query can advance a stalled chain |
 //! | `backlog_size` | The bytes that a catch-up may store |
 //! | `pruned` | The history that most members have pruned |
 
@@ -40,6 +41,7 @@ mod rules;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod unbound_votes;
 mod voter_ends;
 
 use std::cell::{Cell, OnceCell};
@@ -286,9 +288,10 @@ impl Broadcast {
     }
 
     pub fn add_evidence(&mut self, signing_key: [u8; 32], evidence: Evidence) {
-        let sender = evidence.first.slot().sender;
+        let slot = evidence.first.slot();
         self.evidence.insert(signing_key, evidence);
-        self.chains[sender].iter_mut().for_each(|chain| chain.update_key_state(&self.roster, &self.evidence));
+        self.chains[slot.sender].iter_mut().for_each(|chain| chain.update_key_state(&self.roster, &self.evidence));
+        self.unannounced_chains.extend(self.get_chain(slot).map(|chain| chain.first));
     }
 
     /// Applies a new current roster, or new content of any version after a fork of the roster. Returns the voters

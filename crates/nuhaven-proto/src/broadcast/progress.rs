@@ -66,8 +66,14 @@ pub struct Stall {
     pub is_head_echoed: bool,
     /// The highest count for a version of the head.
     pub voter_count: u16,
-    /// Votes have arrived that only an explicit id would make count, or followers may hold the missing ones.
+    /// Votes have arrived that only an explicit id would make count.
     pub needs_all_votes: bool,
+    /// This node is ready for a head that gets no more echoes. Followers may hold the missing votes, and send no frames.
+    pub needs_follower_votes: bool,
+    /// The run of headers from the head has grown within the timeout, so it may still reach the tips of other voters.
+    pub is_growing: bool,
+    /// An honest member has committed the head so recently that the other commits may still be in transit.
+    pub has_commits_in_transit: bool,
     /// It is delivered elsewhere, and fetches no further until a query has confirmed `undecided_tip`.
     pub needs_confirmation: bool,
     /// The chain has been compacted.
@@ -120,6 +126,24 @@ impl Chain {
     fn awaits_commits(&self) -> bool {
         self.next_index < self.awaited_committed_end
             && self.versions.front().is_some_and(|head| head.index == self.next_index && !head.is_decided)
+    }
+
+    fn are_commits_overdue(&self, now: Duration, stall_timeout: Duration) -> bool {
+        now >= self.committed_since + stall_timeout / VOTE_ROUND_COUNT
+    }
+
+    /// Returns whether the chain is stalled, and this node's `vote_ends` include an echo that too few members have followed
+    /// for the others to pull its message.
+    pub(super) fn is_ahead_of_others(&self, now: Duration, stall_timeout: Duration, vote_ends: [u32; 4]) -> bool {
+        let index = self.ends.voted.max(vote_ends[1]);
+        now >= self.awaited_since + stall_timeout
+            && index < vote_ends[0]
+            && !self.has_arrived_within(index, now, stall_timeout / VOTE_ROUND_COUNT)
+    }
+
+    fn has_arrived_within(&self, index: u32, now: Duration, duration: Duration) -> bool {
+        let mut details = self.versions.range(self.find_slot(index)).filter_map(|version| version.details.as_ref());
+        details.any(|details| now < details.received_at + duration)
     }
 
     /// True from half of the lookahead, so that the query overlaps the rest of the fetch.
@@ -234,14 +258,14 @@ impl Broadcast {
     pub fn list_stalls(&self, timeout: Duration) -> impl Iterator<Item = Stall> + '_ {
         let is_stalled = move |chain: &&Chain| {
             self.now >= chain.awaited_since + timeout
-                || (self.now >= chain.committed_since + timeout / VOTE_ROUND_COUNT && chain.awaits_commits())
+                || (chain.are_commits_overdue(self.now, timeout) && chain.awaits_commits())
                 || chain.uncounted_end.max(chain.floor) > chain.next_index
                 || chain.needs_confirmation()
         };
-        self.chains.values().flatten().filter(is_stalled).map(|chain| self.describe_stall(chain))
+        self.chains.values().flatten().filter(is_stalled).map(move |chain| self.describe_stall(chain, timeout))
     }
 
-    fn describe_stall(&self, chain: &Chain) -> Stall {
+    fn describe_stall(&self, chain: &Chain, timeout: Duration) -> Stall {
         let is_head_signed = chain.versions.range(chain.find_slot(chain.next_index)).any(|version| version.is_signed);
         // A compacted chain counts only the votes for its first slots.
         let max_end = if chain.ends.committed <= chain.next_index { chain.get_tally_end() } else { u32::MAX };
@@ -262,7 +286,6 @@ impl Broadcast {
             let (facts, version) = (self.collect_vote_facts(chain, position), &chain.versions[position]);
             let facts_without_margin = Facts { counts: version.tally.get_counts(0), ..facts };
             apply_rules(&facts, &quorums) != apply_rules(&facts_without_margin, &quorums)
-                || (!chain.is_echoable && version.votes.contains(Votes::READY))
         };
         let tip_index =
             if is_head_signed { Some(signed_end - 1) } else { chain.versions.back().map(|version| version.index) };
@@ -287,6 +310,12 @@ impl Broadcast {
                 .max()
                 .unwrap_or(0),
             needs_all_votes: chain.uncounted_end > chain.next_index || heads.clone().any(needs_all_votes),
+            needs_follower_votes: !chain.is_echoable
+                && chain.versions.range(heads.clone()).any(|version| version.votes.contains(Votes::READY)),
+            is_growing: is_head_signed && chain.has_arrived_within(signed_end - 1, self.now, timeout),
+            has_commits_in_transit: chain.ends.delivered <= chain.next_index
+                && chain.awaits_commits()
+                && !chain.are_commits_overdue(self.now, timeout),
             needs_confirmation: chain.needs_confirmation(),
             has_uncounted_votes: chain.uncounted_end > chain.next_index,
             changed_at: chain.changed_at,

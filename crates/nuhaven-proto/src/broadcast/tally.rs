@@ -33,7 +33,7 @@ fn count_common_bits(first: &[u64], second: &[u64]) -> u16 {
     first.iter().zip(second).map(|(first, second)| u64::from((first & second).count_ones())).sum::<u64>() as u16
 }
 
-fn expand_report(votes: Votes) -> u8 {
+pub fn expand_report(votes: Votes) -> u8 {
     if votes.contains(Votes::DELIVERED) { Votes::ALL.0 } else { votes.0 & Votes::ALL.0 }
 }
 
@@ -177,6 +177,13 @@ impl Tally {
             reports: get_reduced(3),
             committee_reports: get_reduced(COMMITTEE_COUNTER),
         }
+    }
+
+    /// Returns the votes of `voter` that are counted.
+    pub fn get_votes(&self, voter: Voter) -> Votes {
+        let has_bit = |&plane: &usize| self.words[plane * self.word_count() + voter.word()] & voter.bit() != 0;
+        let planes = (0..=REPORT_PLANE).filter(|_| voter.word() < self.word_count()).filter(has_bit);
+        planes.fold(Votes::NONE, |votes, plane| votes | Votes::KINDS[plane])
     }
 
     /// Returns the highest count of any kind.

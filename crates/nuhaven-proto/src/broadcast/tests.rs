@@ -115,7 +115,7 @@ fn restored_votes_on_two_branches_are_announced_with_their_ids() {
         node.store_headers(std::slice::from_ref(header));
         node.broadcast.restore_votes(header.reference(), votes);
     }
-    let announcement = node.broadcast.take_announcements().remove(0);
+    let announcement = node.broadcast.take_announcements(Duration::from_secs(1)).remove(0);
     assert_eq!(announcement.branch, None);
     assert_eq!(announcement.explicit, [(other.reference(), Votes::ECHO), (chain[1].reference(), later_votes)]);
 }
@@ -187,7 +187,7 @@ fn forks_beyond_the_limit_are_forgotten_with_a_restart_of_the_stream() {
         assert_eq!(count_votes(&mut node, &voters[..7], &versions[0], Votes::COMMIT).len(), 1);
         node.broadcast.release_memory();
         let (announcements, is_over_limit) =
-            (node.broadcast.take_announcements(), fork_count == MAX_INACTIVE_FORKED_CHAINS + 1);
+            (node.broadcast.take_announcements(Duration::from_secs(1)), fork_count == MAX_INACTIVE_FORKED_CHAINS + 1);
         assert_eq!(announcements.len(), if is_over_limit { fork_count } else { 1 });
         for announcement in announcements {
             assert_eq!([announcement.restarts_stream, announcement.branch.is_some()], [is_over_limit; 2]);

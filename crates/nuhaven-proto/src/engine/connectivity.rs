@@ -128,8 +128,7 @@ impl Engine {
 
     /// Returns how many members of the sample must vote for a new message to be delivered.
     pub(super) fn get_required_voter_count(&self) -> usize {
-        let thresholds = self.broadcast.samples().current().thresholds;
-        thresholds.echo_threshold.max(thresholds.ready_threshold).into()
+        self.broadcast.samples().current().thresholds.get_required_voter_count()
     }
 
     /// Restarts the timeouts that a partition or a pause has distorted.

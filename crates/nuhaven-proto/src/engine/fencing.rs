@@ -70,6 +70,7 @@ impl Engine {
             self.broadcast.set_promise(sender, signing_key, request.term);
             if sender != self.member_id && promised.is_none_or(|promised| promised.request.term < request.term) {
                 self.proposer.repeat_request(sender);
+                self.liveness.record_restart(sender);
             }
         }
         let slots = self.list_proposal_slots(sender, signing_key);

@@ -52,7 +52,8 @@ impl Engine {
         let is_subscribed = |voter: &Voter| voter.is_in_committee || !self.following.is_following();
         let voters =
             samples.voters().iter().copied().filter(|voter| voter.member != self.member_id).filter(is_subscribed);
-        let voters = voters.map(|voter| (voter, self.liveness.is_responsive(now, voter.member)));
+        let is_active = |member| self.liveness.is_responsive(now, member) && !self.liveness.is_in_backoff(now, member);
+        let voters = voters.map(|voter| (voter, is_active(voter.member)));
         let members = self.stream_times.list_due_probes(
             now,
             voters,

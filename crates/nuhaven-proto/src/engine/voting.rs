@@ -296,7 +296,7 @@ impl Engine {
     pub(super) fn start_frame(&mut self) {
         let now = self.get_batch_horizon();
         if self.get_frame_time().is_some() && self.timers.frame.try_start(now, self.get_vote_interval()) {
-            let announcements = self.broadcast.take_announcements();
+            let announcements = self.broadcast.take_announcements(self.limits.get_stall_timeout());
             self.durability.hold_outputs().announcements = Some(announcements);
         }
     }

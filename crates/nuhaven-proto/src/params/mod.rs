@@ -37,6 +37,11 @@ pub struct Thresholds {
 }
 
 impl Thresholds {
+    /// Returns how many members of the sample must vote for a new message to be delivered.
+    pub fn get_required_voter_count(&self) -> usize {
+        self.echo_threshold.max(self.ready_threshold).into()
+    }
+
     /// The voting members of a sample that a new message needs in order to pass every threshold.
     pub fn get_quorum_size(&self) -> usize {
         self.echo_threshold.max(self.ready_threshold).max(self.commit_threshold).into()

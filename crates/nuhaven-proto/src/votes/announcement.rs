@@ -17,6 +17,8 @@ pub struct Announcement {
     pub delivered: Option<Branch>,
     /// Extends every earlier branch of this chain, unless `restarts_stream` is set.
     pub branch: Option<Branch>,
+    /// The part of `branch` up to its last ready vote, if subscribers lack the message that its tag would bind.
+    pub ready_prefix: Option<Branch>,
     pub explicit: Vec<(MessageRef, Votes)>,
     /// This node no longer knows which branch it was on: a gap has replaced its votes, or it has forgotten a fork.
     pub restarts_stream: bool,

@@ -28,6 +28,8 @@ struct Entry {
     explicit: Vec<(MessageRef, Votes)>,
     /// The sender's steps refer to this chain.
     is_current: bool,
+    /// The end of the last [`Announcement::ready_prefix`].
+    tagged_ready_end: u32,
     frame_number: u64,
 }
 
@@ -82,6 +84,7 @@ impl Stream {
         draft: &mut Draft,
         chain: Slot,
         branch: Option<Branch>,
+        ready_prefix: Option<Branch>,
         explicit: &[(MessageRef, Votes)],
     ) {
         let (sender, entries, element_count) = (chain.sender, &mut self.entries[chain.sender], draft.count_elements());
@@ -120,6 +123,11 @@ impl Stream {
             (_, None) => {}
         }
         let entry = &mut entries[index];
+        let ready_end = ready_prefix.map_or(0, |prefix| prefix.tip.slot.end());
+        if let Some(prefix) = ready_prefix.filter(|_| ready_end > entry.tagged_ready_end) {
+            entry.tagged_ready_end = ready_end;
+            draft.push_branch(prefix, false);
+        }
         draft.frame.explicit.extend(explicit.iter().filter(|vote| !entry.explicit.contains(vote)));
         entry.branch = branch;
         explicit.clone_into(&mut entry.explicit);
@@ -299,11 +307,11 @@ impl Announcer {
             let (kind, mut draft) = (stream.position.kind, Draft::default());
             announcements.iter().for_each(|announcement| prefetch_value(&stream.entries[announcement.chain.sender]));
             stream.retire_replaced_chains(&announcements);
-            for Announcement { chain, delivered, branch, explicit, .. } in &announcements {
+            for Announcement { chain, delivered, branch, ready_prefix, explicit, .. } in &announcements {
                 match kind {
-                    StreamKind::Votes => stream.update_entry(&mut draft, *chain, *branch, explicit),
+                    StreamKind::Votes => stream.update_entry(&mut draft, *chain, *branch, *ready_prefix, explicit),
                     StreamKind::Reports if delivered.is_some() => {
-                        stream.update_entry(&mut draft, *chain, *delivered, &[])
+                        stream.update_entry(&mut draft, *chain, *delivered, None, &[])
                     }
                     StreamKind::Reports => {}
                 }

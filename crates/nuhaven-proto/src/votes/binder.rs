@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use super::ballot::{Ballot, MATCH_PLANE, PLANE_COUNT};
 use super::claims::{ChainClaims, Claim, ClaimUsage};
+use super::dropped_votes::DroppedVotes;
 use super::tip_table::SlotKey;
 use super::tips::Tips;
 use super::vote_table::{SlotState, VoteTable};
@@ -137,8 +138,7 @@ pub struct Binder {
     /// The total length of all [`VoterState::unknown_id_queues`].
     queued_id_count: usize,
     changed_ids: Vec<MessageRef>,
-    /// The senders in whose chains a claim has exceeded its limit.
-    has_dropped_claims: MemberTable<bool>,
+    dropped_votes: DroppedVotes,
     member_count: usize,
     vote_table: VoteTable,
     /// The steps of one list that `vote_table` could not take by their key, each with its tag.
@@ -163,6 +163,7 @@ impl Binder {
     pub fn start_stream(&mut self, table: &mut impl VersionTable, voter: Voter, key: TagKey) {
         self.start_frame(table, voter);
         self.vote_table.remove_voter(voter);
+        self.dropped_votes.remove_voter(voter);
         let state = self.get_state(voter);
         if state.epoch > 0 {
             table.clear_branches(voter);
@@ -442,11 +443,9 @@ impl Binder {
 
     pub fn bind_explicit(&mut self, table: &mut impl VersionTable, voter: Voter, reference: MessageRef, votes: Votes) {
         if self.bind_id(table, voter, reference, votes)
-            && let Some(claim) = self
-                .find_or_insert_claim(table, voter, reference.slot, votes)
-                .filter(|claim| claim.explicit_end < reference.slot.end())
+            && let Some(claim) = self.find_or_insert_claim(table, voter, reference.slot, votes)
         {
-            (claim.explicit_end, claim.query_count) = (reference.slot.end(), 0);
+            claim.add_explicit_votes(reference.slot.end(), votes);
         }
     }
 
@@ -500,7 +499,7 @@ impl Binder {
             true => {
                 let limit = state.claim_usage.try_charge(self.member_count, slot.sender, votes);
                 if limit.is_none() && slot.sender.index() < self.member_count {
-                    self.has_dropped_claims[slot.sender] = true;
+                    self.dropped_votes.insert_votes(voter, slot, votes);
                 }
                 Some(limit?)
             }
@@ -642,9 +641,15 @@ impl Binder {
         ids
     }
 
-    /// Returns whether votes for `head` may have been evicted, or dropped before this node knew its chain.
-    pub fn has_dropped_claims(&self, head: Slot) -> bool {
-        (self.has_dropped_claims[head.sender] && head.index() == 0) || self.evictions[head.sender].has_lost_votes
+    /// Returns whether votes for `head` may have been evicted.
+    pub fn has_evicted_claims(&self, head: Slot) -> bool {
+        self.evictions[head.sender].has_lost_votes
+    }
+
+    /// Iterates over the votes for `head` that may have been dropped before this node knew its chain.
+    pub fn iter_dropped_votes(&self, head: Slot) -> impl Iterator<Item = (Voter, Votes)> + '_ {
+        let votes = self.dropped_votes.iter_votes(head).take_while(move |_| head.index() == 0);
+        votes.map(|(number, votes)| (self.voters[number].voter, votes))
     }
 
     /// Returns the claims in the chain of `slot`.

@@ -79,11 +79,12 @@ pub struct Claim {
     pub epoch: u16,
     /// Indexes on the branch of the voter's stream, in the order of [`Votes::KINDS`].
     pub ends: [u32; 4],
-    /// The ends and tags of its oldest and newest tip. With only the newest, a node that stays behind would bind none.
+    /// The ends and tags of its lowest and highest tip. With only the highest, a node that stays behind would bind none.
     pub tip_ends: [u32; 2],
     pub tags: [u64; 2],
-    /// The end of its highest vote with an explicit, unknown id.
+    /// The end of its highest vote with an explicit, unknown id, and the kinds of all such votes.
     pub explicit_end: u32,
+    pub explicit_votes: Votes,
     /// Its tag did not match the version before this. Until that slot is delivered, no other tag of it is tested, so a
     /// vote has one chance to match the wrong version.
     pub mismatch_end: u32,
@@ -105,11 +106,33 @@ impl Claim {
         self.query_count = 0;
     }
 
-    pub fn add_tip(&mut self, end: u32, tag: u64) {
-        if self.tip_ends[0] == 0 {
-            (self.tip_ends[0], self.tags[0]) = (self.tip_ends[1], self.tags[1]);
+    pub fn add_explicit_votes(&mut self, end: u32, votes: Votes) {
+        if end > self.explicit_end || !self.explicit_votes.contains(votes) {
+            (self.explicit_end, self.query_count) = (end.max(self.explicit_end), 0);
+            self.explicit_votes |= votes;
         }
-        (self.tip_ends[1], self.tags[1]) = (end, tag);
+    }
+
+    /// Returns the kinds of votes that it may hold for the slot at `index`.
+    pub fn get_votes(&self, index: u32) -> Votes {
+        let explicit_votes = if self.explicit_end > index { self.explicit_votes } else { Votes::NONE };
+        let kinds = self.ends.into_iter().zip(Votes::KINDS).filter(|&(end, _)| end > index);
+        kinds.fold(explicit_votes, |votes, (_, kind)| votes | kind)
+    }
+
+    /// Returns whether the voter may have voted for another version of the slot at `index` than this node holds.
+    pub fn is_on_other_branch(&self, index: u32) -> bool {
+        self.mismatch_end.max(self.explicit_end) > index
+    }
+
+    pub fn add_tip(&mut self, end: u32, tag: u64) {
+        let mut lower_tip = (end, tag);
+        if end >= self.tip_ends[1] {
+            lower_tip = (std::mem::replace(&mut self.tip_ends[1], end), std::mem::replace(&mut self.tags[1], tag));
+        }
+        if self.tip_ends[0] == 0 || (1..self.tip_ends[0]).contains(&lower_tip.0) {
+            (self.tip_ends[0], self.tags[0]) = lower_tip;
+        }
     }
 
     pub fn get_ends(&self) -> Ends {

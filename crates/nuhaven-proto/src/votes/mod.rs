@@ -9,6 +9,7 @@
 //! | `tips`, `tip_table` | Resolves the steps of a frame to slots |
 //! | `binder` | Binds a voter's indexes to message ids, and bounds the memory of unbound votes |
 //! | `vote_table`, `claims` | The votes of one pass by slot, and those that cannot be bound yet |
+//! | `dropped_votes` | The voters whose claims in a chain have exceeded their limit |
 //! | `step_cache`, `ballot` | Finds a step in the vote table; carries bound votes to the tallies |
 
 mod announcement;
@@ -16,6 +17,7 @@ mod announcer;
 mod ballot;
 mod binder;
 mod claims;
+mod dropped_votes;
 mod observer_feed;
 mod step_cache;
 mod subscriptions;

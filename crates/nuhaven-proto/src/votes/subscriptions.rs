@@ -20,6 +20,8 @@ use crate::wire::{
 /// Frames that overtake a merged frame wait for it, up to this size per voter.
 const MAX_WAITING_BYTES: usize = 16 << 10;
 const MAX_WAITING_FRAMES: usize = 32;
+/// The timeout of a request has then reached [`MAX_FRAME_TIMEOUT`].
+const MAX_BACKOFF_EXPONENT: u32 = 4;
 const UNSUBSCRIBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The expected size of a merged frame, per member for a complete one and per frame for others.
 const BYTES_PER_CHAIN: f64 = 10.0;
@@ -200,13 +202,15 @@ impl Subscriptions {
     }
 
     /// `get_round_trip_time` returns `None` for a voter that cannot be asked. Committee members come last when this
-    /// node starts to vote, so that their reports continue until the other votes arrive.
+    /// node starts to vote, so that their reports continue until the other votes arrive. A voter that has ignored
+    /// [`MAX_BACKOFF_EXPONENT`] requests gets no more while `is_in_backoff` holds.
     pub fn poll_requests(
         &mut self,
         now: Duration,
         limits: &Limits,
         voters: &[Voter],
         get_round_trip_time: impl Fn(MemberId) -> Option<Duration>,
+        is_in_backoff: impl Fn(MemberId) -> bool,
     ) -> Vec<(MemberId, FrameRequest)> {
         let per_second = (limits.uplink_rate / 2.0).clamp(MIN_MERGED_RATE, MAX_MERGED_RATE);
         // A follower decides nothing until its committee has answered.
@@ -221,7 +225,8 @@ impl Subscriptions {
                 self.restart_stream(voter);
             }
             let subscription = self.get_subscription(voter);
-            let needs_request = !has_base(subscription) || subscription.is_behind;
+            let needs_request = (!has_base(subscription) || subscription.is_behind)
+                && !(subscription.request_count >= MAX_BACKOFF_EXPONENT && is_in_backoff(voter.member));
             let round_trip_time = needs_request.then(|| get_round_trip_time(voter.member))??;
             let due_at = subscription.request_at + 2 * round_trip_time.min(subscription.round_trip_time);
             (now >= due_at).then_some((due_at, voter, round_trip_time))
@@ -245,7 +250,8 @@ impl Subscriptions {
                 break;
             }
             let subscription = self.get_subscription(voter);
-            let backoff = (MIN_FRAME_TIMEOUT * (1 << subscription.request_count.min(4))).min(MAX_FRAME_TIMEOUT);
+            let backoff = (MIN_FRAME_TIMEOUT * (1 << subscription.request_count.min(MAX_BACKOFF_EXPONENT)))
+                .min(MAX_FRAME_TIMEOUT);
             let transfer_time = if has_base { Duration::ZERO } else { MERGED_TRANSFER_TIME };
             (subscription.request_at, subscription.round_trip_time) =
                 (now + backoff + transfer_time + limits.hop_delay.get_margin(Hops::RoundTrip), round_trip_time);

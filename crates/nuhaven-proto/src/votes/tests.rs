@@ -47,7 +47,7 @@ impl Link {
         let mut request_count = 0;
         for (voter, announcer) in &mut self.voters {
             for (_, request) in
-                self.subscriptions.poll_requests(self.now, &self.limits, &[*voter], |_| Some(Duration::ZERO))
+                self.subscriptions.poll_requests(self.now, &self.limits, &[*voter], |_| Some(Duration::ZERO), |_| false)
             {
                 request_count += 1;
                 for packet in announcer.handle_request(self.now, MemberId(0), &request) {
@@ -115,7 +115,9 @@ fn one_request_permits_a_bounded_number_of_incomplete_streams() {
     let voter = link.voters[0].0;
     link.subscriptions.restart_stream(voter);
     assert_eq!(
-        link.subscriptions.poll_requests(2 * link.now, &link.limits, &[voter], |_| Some(Duration::ZERO)).len(),
+        link.subscriptions
+            .poll_requests(2 * link.now, &link.limits, &[voter], |_| Some(Duration::ZERO), |_| false)
+            .len(),
         1
     );
     let results = (10..100).map(|stream| {
@@ -250,7 +252,7 @@ fn frame_request_timeout_follows_a_falling_round_trip_time() {
     let request_counts = [(0, 4000), (2000, 4000), (2000, 100), (2100, 100)].map(|(elapsed_ms, round_trip_ms)| {
         let now = requested_at + Duration::from_millis(elapsed_ms);
         link.subscriptions
-            .poll_requests(now, &link.limits, &[voter], |_| Some(Duration::from_millis(round_trip_ms)))
+            .poll_requests(now, &link.limits, &[voter], |_| Some(Duration::from_millis(round_trip_ms)), |_| false)
             .len()
     });
     assert_eq!(request_counts, [1, 0, 1, 0]);

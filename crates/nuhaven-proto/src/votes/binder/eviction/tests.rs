@@ -103,7 +103,7 @@ fn hostile_senders_displace_no_commit_and_no_echo_for_an_honest_sender() {
     assert!(honest_claim_count < ranks.len() * HOSTILE_SENDERS.len(), "precondition: honest voters lose claims");
     assert_eq!(fixture.count_claims(&echoed), ranks.len() * echoed.len());
     assert_eq!(fixture.count_claims(&committed), ranks.len() * committed.len());
-    assert!(fixture.binder.has_dropped_claims(create_slot(599, 10, 7)));
+    assert!(fixture.binder.has_evicted_claims(create_slot(599, 10, 7)));
 }
 
 #[test]
