@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use nuhaven_harness::scenario::Operation::{Pause, Resume};
 use nuhaven_harness::simulator::{Action, DiskSpeed, Options, Simulation, Throttle};
 use nuhaven_proto::engine::Mode;
 use nuhaven_proto::types::Class;
-use nuhaven_proto::wire::{Frame, StreamKind};
+use nuhaven_proto::wire::{Frame, ShardEntries, StreamKind};
 
 use crate::support::{SimulationExt, parse_scenario};
 
@@ -78,6 +79,34 @@ fn follower_without_cpu_gets_whole_messages_until_it_votes_again() {
 }
 
 #[test]
+fn voter_follows_before_its_second_long_batch_and_relays_none_of_its_shards() {
+    let mut scenario = parse_scenario("--nodes 12 --rate 1000 --payload-size 1024 --duration 3");
+    scenario.publications.iter_mut().for_each(|publication| publication.node = 1);
+    let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
+    let relayed_count = Arc::new(AtomicUsize::new(0));
+    let counter = relayed_count.clone();
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        if packet.class == Class::Shard && packet.sender.index() == 0 {
+            let entries = ShardEntries::decode(&packet.bytes).unwrap();
+            counter.fetch_add(entries.filter(|entry| entry.shard.is_some()).count(), Relaxed);
+        }
+        true
+    })));
+    for (at_ms, operation) in [(1000, Pause), (1200, Resume), (1201, Pause), (1550, Resume)] {
+        simulation.apply_operation_at(at_ms, operation, [0]);
+    }
+    let is_following = (1551..1600).any(|at_ms| {
+        simulation.run_until_ms(at_ms);
+        simulation.get_engine(0).mode() == Mode::Following
+    });
+    assert!(is_following, "node 0 votes 50 ms after its second long batch has started");
+    assert!(relayed_count.swap(0, Relaxed) > 0, "precondition: it has relayed as a voter");
+    simulation.run_until_ms(1800);
+    assert_eq!(relayed_count.load(Relaxed), 0);
+    simulation.assert_all_delivered();
+}
+
+#[test]
 fn node_on_a_slow_link_follows_and_delays_no_other() {
     check_throttled_node(Throttle::Link { downlink: 250_000, uplink: 250_000 });
 }
@@ -137,8 +166,8 @@ fn node_votes_again_after_a_pause_that_wraps_the_time_in_a_frame() {
     scenario.publications.iter_mut().for_each(|publication| publication.links.clear());
     let node = (scenario.publications[0].node + 1) % 7;
     let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
-    simulation.apply_operation_at(2000, nuhaven_harness::scenario::Operation::Pause, [node]);
-    simulation.apply_operation_at(42_000, nuhaven_harness::scenario::Operation::Resume, [node]);
+    simulation.apply_operation_at(2000, Pause, [node]);
+    simulation.apply_operation_at(42_000, Resume, [node]);
     for at_ms in (47_000..60_000).step_by(100) {
         simulation.run_until_ms(at_ms);
         assert_eq!(simulation.get_engine(node).mode(), Mode::Voting, "at_ms {at_ms}");

@@ -96,6 +96,23 @@ impl Following {
         self.is_following && self.start_count > 0 && self.updated_at < self.short_of_cpu_until
     }
 
+    /// Returns whether two long batches in a row are a reason to follow by themselves. An update then precedes the batch that
+    /// starts at `now`, because counting its votes and relaying its shards would double this node's lag.
+    pub fn is_voter_late(&self, now: Duration) -> bool {
+        !self.is_following
+            && self.updated_at < self.short_of_cpu_until
+            && self.transit_delay.0 >= CAUGHT_UP_LAG
+            && self.should_follow(self.subtract_network_delay(now - self.updated_at))
+    }
+
+    fn subtract_network_delay(&self, lag: Duration) -> Duration {
+        lag.saturating_sub(self.hop_delay.get_margin(Hops::RoundTrip))
+    }
+
+    fn should_follow(&self, lag: Duration) -> bool {
+        lag > MIN_LAG && !self.has_frontier_stopped && Some(2 * lag) > self.decision_times.compute()
+    }
+
     pub fn record_decision_time(&mut self, time: Duration) {
         self.decision_times.record(time);
     }
@@ -103,7 +120,8 @@ impl Following {
     /// Call it before [`Self::update`]. `received_count` is the total of pushed and pulled messages.
     pub fn set_transit_delay(&mut self, now: Duration, frame_delay: Duration, received_count: u64) {
         // The socket is emptied for each batch, so its latest frames do not show how long the others have waited.
-        let is_busy = received_count >= std::mem::replace(&mut self.received_count, received_count) + MIN_BACKLOG;
+        let is_busy = received_count >= std::mem::replace(&mut self.received_count, received_count) + MIN_BACKLOG
+            || self.is_voter_late(now);
         let delay = if is_busy { frame_delay.max(now - self.updated_at) } else { frame_delay };
         if is_busy && now >= self.updated_at + LATE_BATCH_INTERVAL {
             self.short_of_cpu_until = now + LATE_BATCH_MEMORY - SHARD_TRIAL_TIME;
@@ -121,7 +139,7 @@ impl Following {
         self.samples.front().map_or(Duration::ZERO, |&(time, _)| now - time)
     }
 
-    /// Call it after every batch. `may_vote` is false until the committee has answered.
+    /// Call it after every batch, and also before it if [`Self::is_voter_late`]. `may_vote` is false until the committee has answered.
     pub fn update(&mut self, now: Duration, progress: Progress, period: Duration, may_vote: bool) {
         // A report may have waited in the socket since the last batch.
         let previous_time = std::mem::replace(&mut self.updated_at, now);
@@ -150,14 +168,14 @@ impl Following {
         let lag = if is_backlog_large { self.get_lag(now) } else { Duration::ZERO };
         let (transit_delay, since) = self.transit_delay;
         let lag = lag + if now >= since + TRANSIT_DELAY_TIME { transit_delay } else { Duration::ZERO };
-        let lag = lag.saturating_sub(self.hop_delay.get_margin(Hops::RoundTrip));
+        let lag = self.subtract_network_delay(lag);
         if self.is_observer {
             self.is_following = true;
         } else if self.is_following {
             if may_vote && (self.has_frontier_stopped || (lag < CAUGHT_UP_LAG && now >= self.deadline)) {
                 (self.is_following, self.deadline) = (false, now + BACKOFF_RESET_TIME);
             }
-        } else if lag > MIN_LAG && !self.has_frontier_stopped && Some(2 * lag) > self.decision_times.compute() {
+        } else if self.should_follow(lag) {
             let backoff = if now < self.deadline { self.backoff * BACKOFF_FACTOR } else { Duration::ZERO };
             self.backoff = backoff.clamp(MIN_BACKOFF, MAX_BACKOFF);
             (self.is_following, self.deadline, self.start_count) = (true, now + self.backoff, self.start_count + 1);
