@@ -1,14 +1,18 @@
 //! A network that is offered more than it carries keeps its goodput, and the excess waits at the senders.
 
-use nuhaven_harness::checker::Promise;
+use nuhaven_harness::report::Report;
 use nuhaven_harness::simulator::{Options, Simulation};
 use nuhaven_proto::roster::Quota;
 
 use crate::support::{SimulationExt, parse_scenario};
 
+/// Asserts that every publication is delivered everywhere, within the time limit of totality.
+fn run_workload(workload: &str, options: Options) -> Report {
+    Simulation::new(parse_scenario(workload), options).unwrap().assert_all_delivered()
+}
+
 /// Compares four times `sustainable_rate` with that rate, which loads the limiting resource to about 80%.
-/// The overloaded run may violate only `known_violations`.
-fn check_overload(link_option: &str, options: Options, sustainable_rate: u32, known_violations: &[Promise]) {
+fn check_overload(link_option: &str, options: Options, sustainable_rate: u32) {
     let [sustainable, overloaded] = [1, 4].map(|factor| {
         let rate = factor * sustainable_rate;
         let workload = format!("--nodes 10 --duration 15 --payload-size 4096 --quiet-senders 1 --rate {rate}");
@@ -18,8 +22,7 @@ fn check_overload(link_option: &str, options: Options, sustainable_rate: u32, kn
         let is_throttled = (0..10).any(|node| simulation.get_engine(node).get_status().is_throttled);
         assert_eq!(is_throttled, factor > 1, "rate {rate}");
         let (expected_count, report) = (simulation.scenario().publications.len() as u64, simulation.finish());
-        let is_known = |promise| factor > 1 && known_violations.contains(promise);
-        assert!(report.violations.counts.keys().all(is_known), "rate {rate}: {:#?}", report.violations);
+        assert!(report.violations.is_empty(), "rate {rate}: {:#?}", report.violations);
         assert_eq!(report.latencies.delivered_everywhere, expected_count);
         report
     });
@@ -29,31 +32,55 @@ fn check_overload(link_option: &str, options: Options, sustainable_rate: u32, kn
 
 #[test]
 fn goodput_holds_when_links_are_the_limit() {
-    check_overload("--link-mbit 10", Options::default(), 110, &[]);
+    check_overload("--link-mbit 10", Options::default(), 110);
 }
 
-/// Whether this overload exceeds the time limit of totality depends on the seed, which is known issue M10.
 #[test]
 fn goodput_holds_when_cpus_are_the_limit() {
-    check_overload("", Options { cpu_share: 0.02, ..Options::default() }, 200, &[Promise::TotalityTime]);
+    check_overload("", Options { cpu_share: 0.02, ..Options::default() }, 200);
 }
 
-/// The overloaded run of the previous test. Release 0.6.0 stays below 3.7 s with seeds 0 to 3.
+/// The overloaded run of the previous test.
 #[test]
-#[should_panic(expected = "known issue M10")]
-fn known_issue_m10_fourfold_cpu_overload_exceeds_the_totality_limit() {
+fn fourfold_cpu_overload_keeps_totality() {
     for seed in 0..8 {
         let workload =
             format!("--nodes 10 --duration 15 --payload-size 4096 --quiet-senders 1 --rate 800 --seed {seed}");
-        let options = Options { cpu_share: 0.02, ..Options::default() };
-        let max_totality_ms = Simulation::new(parse_scenario(&workload), options).unwrap().finish().max_totality_ms;
-        assert!(max_totality_ms <= 5000.0, "known issue M10: max_totality_ms is {max_totality_ms} with seed {seed}");
+        run_workload(&workload, Options { cpu_share: 0.02, ..Options::default() });
     }
+}
+
+/// The requests of the busiest sender's clients alone need several times its CPU.
+#[test]
+fn goodput_and_totality_hold_at_ten_times_the_cpu_capacity() {
+    let [sustainable, overloaded] = [250, 2500].map(|rate| {
+        let workload = format!("--nodes 10 --duration 6 --payload-size 4096 --reply-fraction 0 --rate {rate}");
+        let report = run_workload(&workload, Options { cpu_share: 0.02, ..Options::default() });
+        report.goodput_by_second[2..6].iter().sum::<u64>() as f64
+    });
+    assert!(overloaded >= 0.8 * sustainable, "deliveries: {overloaded} against {sustainable}");
+}
+
+#[test]
+fn network_recovers_from_a_burst_of_twenty_times_its_capacity() {
+    let workload = "--nodes 10 --duration 60 --rate 60 --burst-rate 2500 --burst-at 2 --burst-duration 1";
+    let report = run_workload(workload, Options { cpu_share: 0.01, ..Options::default() });
+    let last_p99s_ms = &report.latencies.p99_ms_by_second[50..60];
+    assert!(last_p99s_ms.iter().flatten().all(|&p99_ms| p99_ms < 2000.0), "last_p99s_ms {last_p99s_ms:?}");
+}
+
+/// One message of each sender takes 6 s of every disk.
+#[test]
+fn totality_holds_with_less_than_one_message_in_flight_per_sender() {
+    let workload = "--nodes 40 --duration 20 --rate 25 --payload-size 65536 --reply-fraction 0";
+    let report = run_workload(workload, Options { disk_mib_per_second: Some(0.4), ..Options::default() });
+    let delivered_count = report.goodput_by_second[5..20].iter().sum::<u64>();
+    assert!(delivered_count >= 72, "delivered_count {delivered_count} is below 0.8 of the disks' speed");
 }
 
 #[test]
 fn goodput_holds_when_disks_are_the_limit() {
-    check_overload("", Options { disk_mib_per_second: Some(1.0), ..Options::default() }, 160, &[]);
+    check_overload("", Options { disk_mib_per_second: Some(1.0), ..Options::default() }, 160);
 }
 
 #[test]
@@ -82,10 +109,7 @@ fn known_issue_p1_quiet_sender_misses_the_latency_target_when_nodes_lack_cpu() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M10")]
-fn known_issue_m10_cpu_overload_of_all_nodes_exceeds_the_totality_limit() {
-    let scenario = parse_scenario("--nodes 10 --duration 3 --payload-size 4096 --rate 1000");
-    let report = Simulation::new(scenario, Options { cpu_share: 0.005, ..Options::default() }).unwrap().finish();
-    assert_ne!(report.latencies.delivered_everywhere, 0);
-    assert!(report.max_totality_ms <= 5000.0, "known issue M10: max_totality_ms is {}", report.max_totality_ms);
+fn cpu_overload_of_all_nodes_keeps_totality() {
+    let workload = "--nodes 10 --duration 3 --payload-size 4096 --rate 1000";
+    run_workload(workload, Options { cpu_share: 0.005, ..Options::default() });
 }

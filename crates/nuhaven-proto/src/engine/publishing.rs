@@ -9,7 +9,7 @@ use super::{
 };
 use crate::broadcast::Admission;
 use crate::message::{Attributes, Header, Message, OutboxId};
-use crate::publisher::{Checked, Context, Publisher, estimate_idle_latency};
+use crate::publisher::{Checked, Conditions, Context, Publisher, QueueDelay, estimate_idle_latency};
 use crate::relay::Spread;
 use crate::storage::{Gap, Record};
 use crate::timeouts::MIN_RETRY_TIMEOUT;
@@ -18,6 +18,9 @@ use crate::wire::MAX_CONTENT_SIZE;
 
 /// It is above the limits of all other traffic, so that none of it can starve this node's own messages.
 const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(500);
+/// Without queues, the median member is at most an ocean further away than the nearest of so many voters.
+const MAX_ROUND_TRIP_SPREAD: Duration = Duration::from_millis(150);
+const ROUND_TRIP_SAMPLE_COUNT: usize = 32;
 
 impl Engine {
     /// Accepts an update, or returns the one that has its idempotency key and content. [`Event::UpdateChanged`] reports
@@ -146,9 +149,28 @@ impl Engine {
             && self.following.is_overloaded(self.durability.get_sync_delay(self.now.monotonic))
     }
 
+    /// Returns the time of the fastest sync, without the wait for the batch that has noticed its end.
+    fn get_sync_time(&self) -> Duration {
+        self.durability.min_sync_time().saturating_sub(self.limits.batch_interval)
+    }
+
+    /// The median alone can include seconds of queues and handshakes, from a start of many nodes at once.
+    fn estimate_idle_round_trip_time(&self) -> Duration {
+        let voters = self.broadcast.samples().voters().iter().filter(|voter| voter.member != self.member_id);
+        let times =
+            voters.take(ROUND_TRIP_SAMPLE_COUNT).filter_map(|voter| self.liveness.get_round_trip_time(voter.member));
+        let median = self.liveness.median_round_trip_time();
+        times.min().map_or(median, |shortest| median.min(shortest + MAX_ROUND_TRIP_SPREAD))
+    }
+
+    fn get_own_queue_delay(&self, lateness: Duration) -> QueueDelay {
+        QueueDelay::new(self.hop_delays.get_present_delay(lateness), self.get_sync_time())
+    }
+
     pub(super) fn run_publisher<T>(&mut self, function: impl FnOnce(&mut Publisher, &mut Context<'_>) -> T) -> T {
+        let lateness = self.now.monotonic.saturating_sub(self.timers.batch_deadline);
         let mut context = Context {
-            is_overloaded: self.is_overloaded(),
+            own_delay: self.get_own_queue_delay(lateness),
             is_disconnected: self.liveness.is_disconnected(),
             is_recovering: self.recovery.is_some(),
             freshness: self.get_freshness(),
@@ -254,6 +276,15 @@ impl Engine {
             && self.liveness.deciding_count() >= self.get_required_voter_count()
             && self.has_own_deliveries();
         self.run_publisher(|publisher, context| publisher.maintain_phase(context, is_quorum_voting));
+        let conditions = Conditions {
+            network_delay: QueueDelay::new(self.limits.hop_delay, self.get_sync_time()),
+            own_delay: self.get_own_queue_delay(Duration::ZERO),
+            idle_latency: estimate_idle_latency(self.estimate_idle_round_trip_time(), self.get_sync_time()),
+            min_interval: self.hop_delays.min_interval(),
+            delivered_count: self.counters.delivered_messages,
+            delivered_bytes: self.counters.delivered_payload_bytes,
+        };
+        self.publisher.update_window(self.now.monotonic, &self.limits, conditions);
         if self.following.is_following() {
             self.publisher
                 .apply_reports(self.now.monotonic, &self.limits, |slot| self.broadcast.get_ends(slot).delivered);

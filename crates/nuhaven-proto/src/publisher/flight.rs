@@ -19,8 +19,8 @@ struct Sent {
     sent_at: Duration,
     payload_size: usize,
     cost: f64,
-    /// Of all sent slots, including this one.
-    in_flight_cost: f64,
+    /// Of the slots that were in flight before it.
+    preceding_cost: f64,
 }
 
 #[derive(Default)]
@@ -63,7 +63,9 @@ impl Flight {
     }
 
     pub fn has_room(&self, now: Duration, limits: &Limits, echo_window: Window) -> bool {
-        self.cost < self.get_window_size(now, limits) && echo_window.has_room(self.unstable_usage, 0, WINDOW_DIVISOR)
+        self.cost < self.get_window_size(now, limits)
+            && !self.window.is_paused()
+            && echo_window.has_room(self.unstable_usage, 0, WINDOW_DIVISOR)
     }
 
     /// Returns whether the unstable updates take a quarter of their limit, so that a query can end before they fill it.
@@ -74,17 +76,11 @@ impl Flight {
     pub fn record_sending(&mut self, now: Duration, limits: &Limits, header: &Header) {
         let (reference, origin_seq, size) = (header.reference(), header.origin_slot().seq, header.message_size());
         let cost = limits.get_cost(size);
+        let preceding_cost = self.cost;
         self.cost += cost;
         self.sent.insert(
             reference.slot.seq,
-            Sent {
-                reference,
-                origin_seq,
-                sent_at: now,
-                payload_size: header.payload_size(),
-                cost,
-                in_flight_cost: self.cost,
-            },
+            Sent { reference, origin_seq, sent_at: now, payload_size: header.payload_size(), cost, preceding_cost },
         );
         let usage =
             Window { message_count: if header.is_carrier() { CARRIER_WEIGHT } else { 1 }, byte_count: size as u64 };
@@ -112,10 +108,11 @@ impl Flight {
     }
 
     /// Records that an honest member has delivered the slots of one chain up to `last`.
-    pub fn record_report(&mut self, now: Duration, limits: &Limits, last: Seq, is_outbox_empty: bool) {
+    pub fn record_report(&mut self, now: Duration, limits: &Limits, last: Seq) {
         for (seq, sent) in self.sent.extract_if(last.with_index(0)..=last, |_, _| true) {
             self.cost -= sent.cost;
-            self.window.record_delivery(now, limits, now - sent.sent_at, sent.in_flight_cost, is_outbox_empty);
+            let random = f64::from(sent.reference.id.0[0]) / f64::from(u8::MAX);
+            self.window.record_delivery(limits, now - sent.sent_at, sent.preceding_cost, sent.cost, random);
             self.reported.push_back((seq, sent.payload_size));
             self.reported_bytes += sent.payload_size;
         }
@@ -125,8 +122,8 @@ impl Flight {
     }
 
     /// Records that the slots of one chain up to `last` are delivered here or inside a gap.
-    pub fn record_delivery(&mut self, now: Duration, limits: &Limits, last: Seq, is_outbox_empty: bool) {
-        self.record_report(now, limits, last, is_outbox_empty);
+    pub fn record_delivery(&mut self, now: Duration, limits: &Limits, last: Seq) {
+        self.record_report(now, limits, last);
         while let Some((_, size)) = self.reported.pop_front_if(|&mut (seq, _)| seq <= last) {
             self.reported_bytes -= size;
         }

@@ -20,9 +20,11 @@ use crate::storage::{Found, Lookup};
 use crate::types::{MessageId, MessageRef};
 
 /// For this long after an overload, an outbox of so many send windows grows only at this rate.
-pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
 const OVERLOAD_WINDOW_COUNT: f64 = 2.0;
 const OVERLOAD_RATE: Rate = Rate::new(Quota::DEFAULT.bytes_per_second as f64, 128e3);
+/// The share of a window that may be admitted between two updates of it. No vote is counted during a burst of requests.
+const OVERLOAD_BURST_SHARE: f64 = 0.25;
 
 /// A request whose key and links have been looked up.
 pub enum Checked {
@@ -166,13 +168,21 @@ impl Publisher {
         let (reported_count, reported_bytes) = self.flight.get_reported_size();
         let outbox_cost = (message_count.saturating_sub(reported_count) as f64 * limits.get_cost(0))
             .max(byte_count.saturating_sub(reported_bytes) as f64);
+        let window_size = self.flight.get_window_size(now, limits).min(self.flight.window.get_congested_size(limits));
+        if self.flight.window.is_congestion(context.own_delay) {
+            self.limited_until = now + OVERLOAD_MEMORY;
+        }
+        let cost = limits.get_cost(payload_size);
         let is_refused = !context.is_disconnected
             && context.may_sign
             && now < self.limited_until
-            && outbox_cost >= OVERLOAD_WINDOW_COUNT * self.flight.get_window_size(now, limits)
-            && !self.overload_bucket.try_take(now, OVERLOAD_RATE, limits.get_cost(payload_size));
+            && (outbox_cost >= OVERLOAD_WINDOW_COUNT * window_size
+                || self.admitted_cost >= OVERLOAD_BURST_SHARE * window_size)
+            && !self.overload_bucket.try_take(now, OVERLOAD_RATE, cost);
         if is_refused {
             self.limited_until = now + OVERLOAD_MEMORY;
+        } else {
+            self.admitted_cost += cost;
         }
         !is_refused
     }

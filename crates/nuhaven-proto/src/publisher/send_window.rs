@@ -1,96 +1,239 @@
 //! The one feedback loop of flow control: how much of its own undelivered messages a sender has in the network.
 //!
-//! The window is what the network delivered in the *target latency*, measured by each message. It starts open, so there
-//! is no slow start, and it matters only in a network whose capacity is below the traffic.
+//! | Part | Size | Source |
+//! |---|---|---|
+//! | Open | Unlimited, until the network or this node is congested or an own message is late | The [`HopDelay`], which a sender knows before its first message |
+//! | Measured | What the network delivers of this sender in the *target latency* | The latency of each own message |
+//! | Minimum | An equal share of what the network delivers of all senders in that time | This node's deliveries |
+//!
+//! The minimums of any number of senders thus fit the network. One that is below a message makes its sender pause.
+//! Hostile members can raise neither the hop delay nor an honest message's latency at will, and their messages only add to
+//! the minimum.
 
 use std::time::Duration;
 
 use crate::config::Limits;
+use crate::hop_delay::{HopDelay, Hops};
+use crate::sync::UNLOADED_DELAY;
 
-/// The target is the base latency, five vote intervals, and this time in queues.
-const QUEUEING_TIME: Duration = Duration::from_millis(700);
-/// Added to the target while this node has spare capacity. A busy chain then waits for messages that attackers have
-/// dropped, and a smaller window would not shorten that wait.
+/// The target is the base latency, five vote intervals, and a time in queues: half of the base latency, and at least this.
+const MIN_QUEUEING_TIME: Duration = Duration::from_millis(350);
+/// Added to the target while the network has no queues. A busy chain then waits for messages that attackers have dropped,
+/// and a smaller window would not shorten that wait.
 const REPAIR_TIME: Duration = Duration::from_secs(2);
-const MIN_WINDOW: f64 = 8192.0;
-/// Added to every estimate, which makes competing senders converge to equal windows.
-const INCREMENT: f64 = 2048.0;
-/// At the minimum window, the base latency grows by this fraction of the elapsed time, since the path has changed.
+/// The minimum windows take this share of the network. The rest follows the latency, even if all members are busy.
+const MINIMUM_SHARE: f64 = 0.5;
+/// The least sum of the minimum windows: two maximal payloads.
+const MIN_NETWORK_WINDOW: f64 = 131_072.0;
+/// This share of the minimum is added to the measured size, which makes competing senders converge to equal windows.
+const INCREMENT_SHARE: f64 = 0.125;
+/// The time constant of the network's delivery rate. Deliveries come in bursts that are up to a latency apart.
+const AVERAGING_SECONDS: f64 = 3.0;
+/// A sender needs deliveries to measure the network, and fences if it has none for [`crate::timeouts::STALL_TIMEOUT`].
+const MAX_MEAN_PAUSE: Duration = Duration::from_secs(15);
+/// Without congestion, the mean pause is at most so many targets. The delivery rate then shows the pauses, not the capacity.
+const UNCONGESTED_PAUSE_FACTOR: u32 = 2;
+/// While a nearly empty network is late, the base latency grows by this fraction of the elapsed time: the path has changed.
 const BASE_DRIFT: u32 = 10;
+/// The time constant with which a queue is forgotten. An overloaded network has none just after a burst of deliveries.
+const DECAY_TIME: Duration = Duration::from_secs(2);
+/// A sync may wait for another, and each may take longer than the fastest.
+const SYNC_TIME_FACTOR: u32 = 3;
 
-/// Returns the most that a delivery takes in an idle network: four round trips, and five syncs, each of which may wait
-/// for another and take longer than `min_sync_time`.
+/// Returns the most that a delivery takes in an idle network: four round trips and five syncs.
 pub fn estimate_idle_latency(round_trip_time: Duration, min_sync_time: Duration) -> Duration {
-    4 * round_trip_time + 15 * min_sync_time
+    4 * round_trip_time + 5 * SYNC_TIME_FACTOR * min_sync_time
+}
+
+/// The part of a hop's delay that less traffic would remove.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueueDelay(Duration);
+
+impl QueueDelay {
+    pub fn new(hop_delay: HopDelay, min_sync_time: Duration) -> Self {
+        Self(hop_delay.0.saturating_sub(SYNC_TIME_FACTOR * min_sync_time))
+    }
+
+    fn decay(self, elapsed: Duration) -> Self {
+        Self(self.0.saturating_sub((self.0 + UNLOADED_DELAY).mul_f64(elapsed.div_duration_f64(DECAY_TIME))))
+    }
+}
+
+/// The present conditions of a sender.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Conditions {
+    pub network_delay: QueueDelay,
+    /// It shows a congested network earlier than the votes do. It never lowers the target, since this node may be the only
+    /// slow one.
+    pub own_delay: QueueDelay,
+    /// See [`estimate_idle_latency`].
+    pub idle_latency: Duration,
+    /// The interval of batches and frames that a lack of CPU causes.
+    pub min_interval: Duration,
+    /// This node's deliveries of all senders since its start, and the size of their payloads.
+    pub delivered_count: u64,
+    pub delivered_bytes: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Pause {
+    /// Of the message that it follows.
+    cost: f64,
+    /// Of the mean pause, which changes with the conditions.
+    remaining_share: f64,
 }
 
 pub struct SendWindow {
     window: f64,
+    /// The rate in cost per second, and the latency, of the last own delivery.
+    own_rate: f64,
+    latency: Duration,
+    /// The average cost per second of all deliveries.
+    network_rate: f64,
     /// The base latency is the lesser of these. A sender's first messages may already wait in queues.
     min_latency: Duration,
     idle_latency: Duration,
     /// What [`BASE_DRIFT`] has added to the base latency.
     drift: Duration,
+    pause: Pause,
+    conditions: Conditions,
     updated_at: Duration,
-    pub has_spare_capacity: bool,
 }
 
 impl Default for SendWindow {
     fn default() -> Self {
-        let (idle_latency, drift, updated_at) = Default::default();
+        let (own_rate, latency, network_rate, idle_latency, drift, pause, conditions, updated_at) = Default::default();
         Self {
             window: f64::INFINITY,
+            own_rate,
+            latency,
+            network_rate,
             min_latency: Duration::MAX,
             idle_latency,
             drift,
+            pause,
+            conditions,
             updated_at,
-            has_spare_capacity: false,
         }
     }
 }
 
 impl SendWindow {
-    /// Keeps the value from before the first delivery, because queues lengthen the later ones.
-    pub fn set_idle_latency(&mut self, idle_latency: Duration) {
-        if self.min_latency == Duration::MAX {
-            self.idle_latency = idle_latency;
+    /// `has_backlog` says whether any own update is undelivered.
+    pub fn set_conditions(&mut self, now: Duration, limits: &Limits, conditions: Conditions, has_backlog: bool) {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let network_delay = conditions.network_delay.max(self.conditions.network_delay.decay(elapsed));
+        let previous = std::mem::replace(&mut self.conditions, Conditions { network_delay, ..conditions });
+        let delivered_cost = ((conditions.delivered_count - previous.delivered_count) as f64 * limits.get_cost(0))
+            .max((conditions.delivered_bytes - previous.delivered_bytes) as f64);
+        self.network_rate =
+            (self.network_rate * AVERAGING_SECONDS + delivered_cost) / (AVERAGING_SECONDS + elapsed.as_secs_f64());
+        // Queues lengthen the later values.
+        if self.min_latency == Duration::MAX || conditions.idle_latency < self.idle_latency {
+            self.idle_latency = conditions.idle_latency;
         }
+        if self.is_congestion(network_delay) || self.is_congestion(conditions.own_delay) {
+            self.window = self.window.min(self.compute_measured_size(limits));
+        } else if !has_backlog {
+            self.window = f64::INFINITY;
+        }
+        if self.is_paused() {
+            self.pause.remaining_share -=
+                elapsed.div_duration_f64(self.compute_pause(limits).max(limits.batch_interval));
+        }
+        if has_backlog && self.compute_network_window(limits) <= MIN_NETWORK_WINDOW {
+            self.drift = (self.drift + elapsed / BASE_DRIFT).min(self.latency.saturating_sub(self.get_base_latency()));
+        }
+    }
+
+    /// `preceding_cost` is what was in flight when the message of `cost` was sent. `random` is uniform between 0 and 1.
+    pub fn record_delivery(&mut self, limits: &Limits, latency: Duration, preceding_cost: f64, cost: f64, random: f64) {
+        self.min_latency = self.min_latency.min(latency);
+        self.drift = self.drift.min(latency - self.get_base_latency());
+        // A busy sender is the last node of every message, because its clients take its CPU and its disk too.
+        self.latency = latency + self.conditions.own_delay.0.saturating_sub(self.conditions.network_delay.0);
+        let is_late = self.is_late(limits);
+        // The last message may exceed the window, so a window would never fall below one message if a late one counted.
+        let measured_cost = preceding_cost + if is_late { 0.0 } else { cost };
+        self.own_rate = measured_cost / self.latency.max(limits.batch_interval).as_secs_f64();
+        let size = self.compute_measured_size(limits);
+        self.window = if is_late { size } else { self.window.max(size) };
+        // The messages of many senders are delivered at once, so equal pauses would end at once.
+        let needs_pause = is_late && !self.has_spare_capacity() && cost > self.get_size(limits, Duration::ZERO);
+        self.pause = Pause { cost, remaining_share: if needs_pause { 2.0 * random } else { 0.0 } };
     }
 
     /// `oldest_age` is the time since the oldest undelivered message was sent. While it exceeds the target, the window is
     /// at its minimum: in an overloaded network, the delivery that would shrink it comes seconds later.
     pub fn get_size(&self, limits: &Limits, oldest_age: Duration) -> f64 {
-        if oldest_age > self.compute_target(limits) { MIN_WINDOW } else { self.window }
+        let window = if oldest_age > self.compute_target(limits) { 0.0 } else { self.window };
+        window.max(self.compute_min_size(limits))
+    }
+
+    /// Returns the measured or the minimum size, without any time for repairs.
+    pub fn get_congested_size(&self, limits: &Limits) -> f64 {
+        (self.own_rate * self.compute_busy_target(limits).as_secs_f64()).max(self.compute_min_size(limits))
+    }
+
+    /// Returns whether `delay` on each hop of a decision would take twice the time that the target has for queues.
+    pub fn is_congestion(&self, delay: QueueDelay) -> bool {
+        delay.0 * Hops::Decision as u32 > 2 * self.get_queueing_time()
+    }
+
+    /// Returns whether the next message waits because the last one was late and larger than the window.
+    pub fn is_paused(&self) -> bool {
+        self.pause.remaining_share > 0.0
+    }
+
+    /// Returns the mean pause that gives messages of the last one's cost the rate of the window.
+    fn compute_pause(&self, limits: &Limits) -> Duration {
+        let target = self.compute_busy_target(limits);
+        let max_pause = match self.is_congestion(self.conditions.network_delay) {
+            true => MAX_MEAN_PAUSE,
+            false => MAX_MEAN_PAUSE.min(UNCONGESTED_PAUSE_FACTOR * target),
+        };
+        let excess = self.pause.cost / self.get_size(limits, Duration::ZERO) - 1.0;
+        target.mul_f64(excess.clamp(0.0, max_pause.div_duration_f64(target)))
+    }
+
+    fn has_spare_capacity(&self) -> bool {
+        self.conditions.network_delay.0.is_zero()
+    }
+
+    fn is_late(&self, limits: &Limits) -> bool {
+        self.latency > self.compute_target(limits)
+    }
+
+    fn get_base_latency(&self) -> Duration {
+        self.min_latency.min(self.idle_latency)
+    }
+
+    fn get_queueing_time(&self) -> Duration {
+        MIN_QUEUEING_TIME.max(self.get_base_latency() / 2)
+    }
+
+    fn compute_busy_target(&self, limits: &Limits) -> Duration {
+        self.get_base_latency()
+            + self.drift
+            + 5 * limits.vote_interval.max(self.conditions.min_interval)
+            + self.get_queueing_time()
     }
 
     fn compute_target(&self, limits: &Limits) -> Duration {
-        self.min_latency.min(self.idle_latency)
-            + self.drift
-            + 5 * limits.vote_interval
-            + QUEUEING_TIME
-            + REPAIR_TIME * u32::from(self.has_spare_capacity)
+        self.compute_busy_target(limits) + REPAIR_TIME * u32::from(self.has_spare_capacity())
     }
 
-    /// `in_flight_cost` is the value when the message was sent, including it.
-    pub fn record_delivery(
-        &mut self,
-        now: Duration,
-        limits: &Limits,
-        latency: Duration,
-        in_flight_cost: f64,
-        is_outbox_empty: bool,
-    ) {
-        let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(latency);
-        let drift = if self.window <= MIN_WINDOW { elapsed / BASE_DRIFT } else { Duration::ZERO };
-        self.min_latency = self.min_latency.min(latency);
-        self.drift = (self.drift + drift).min(latency - self.min_latency.min(self.idle_latency));
-        let target = self.compute_target(limits);
-        let estimate = (in_flight_cost * target.div_duration_f64(latency) + INCREMENT).max(MIN_WINDOW);
-        self.window = match latency > target {
-            true => estimate,
-            false if is_outbox_empty => f64::INFINITY,
-            false => self.window.max(estimate),
-        };
+    /// Returns the sum of all members' minimum windows.
+    fn compute_network_window(&self, limits: &Limits) -> f64 {
+        (MINIMUM_SHARE * self.network_rate * self.compute_target(limits).as_secs_f64()).max(MIN_NETWORK_WINDOW)
+    }
+
+    fn compute_min_size(&self, limits: &Limits) -> f64 {
+        self.compute_network_window(limits) / limits.member_count as f64
+    }
+
+    fn compute_measured_size(&self, limits: &Limits) -> f64 {
+        self.own_rate * self.compute_target(limits).as_secs_f64() + INCREMENT_SHARE * self.compute_min_size(limits)
     }
 }
 
@@ -99,40 +242,137 @@ mod tests {
     use super::*;
     use crate::test_support::create_limits;
 
-    #[test]
-    fn late_message_keeps_the_window_open_while_capacity_is_spare() {
-        for has_spare_capacity in [false, true] {
-            let (mut window, limits) = (SendWindow { has_spare_capacity, ..SendWindow::default() }, create_limits(4));
-            window.record_delivery(Duration::ZERO, &limits, Duration::from_millis(2500), 1e6, false);
-            assert_eq!(window.get_size(&limits, Duration::from_millis(2500)).is_infinite(), has_spare_capacity);
+    const MEMBER_COUNT: u16 = 100;
+    const BUSY_DELAY_MS: u64 = 50;
+    const CONGESTED_DELAY_MS: u64 = 100;
+
+    /// A sender whose target is 1,015 ms while the network has queues.
+    struct Sender {
+        window: SendWindow,
+        limits: Limits,
+        now: Duration,
+        delivered_bytes: u64,
+    }
+
+    impl Sender {
+        fn new() -> Self {
+            let mut limits = create_limits(MEMBER_COUNT);
+            limits.vote_interval = Duration::from_millis(113);
+            let mut sender = Self { window: SendWindow::default(), limits, now: Duration::ZERO, delivered_bytes: 0 };
+            sender.set_delays(0, 0, false);
+            sender
+        }
+
+        /// Advances the time by 50 ms.
+        fn set_delays(&mut self, network_delay_ms: u64, own_delay_ms: u64, has_backlog: bool) {
+            let [network_delay, own_delay] =
+                [network_delay_ms, own_delay_ms].map(|delay_ms| QueueDelay(Duration::from_millis(delay_ms)));
+            let conditions = Conditions {
+                network_delay,
+                own_delay,
+                idle_latency: Duration::from_millis(100),
+                delivered_bytes: self.delivered_bytes,
+                ..Conditions::default()
+            };
+            self.now += Duration::from_millis(50);
+            self.window.set_conditions(self.now, &self.limits, conditions, has_backlog);
+        }
+
+        fn record_delivery(&mut self, latency_ms: u64, preceding_cost: f64) {
+            self.window.record_delivery(&self.limits, Duration::from_millis(latency_ms), preceding_cost, 1000.0, 0.5);
+        }
+
+        fn get_size(&self) -> f64 {
+            self.window.get_size(&self.limits, Duration::ZERO)
         }
     }
 
     #[test]
-    fn window_closes_while_the_oldest_message_is_overdue() {
-        let (window, limits) = (SendWindow::default(), create_limits(4));
-        let sizes = [900, 1000].map(|age_ms| window.get_size(&limits, Duration::from_millis(age_ms)));
-        assert_eq!(sizes, [f64::INFINITY, 8192.0]);
+    fn congestion_closes_the_window_before_the_first_message_and_its_end_opens_it() {
+        for (network_delay_ms, own_delay_ms) in [(CONGESTED_DELAY_MS, 0), (0, CONGESTED_DELAY_MS)] {
+            let mut sender = Sender::new();
+            sender.set_delays(network_delay_ms, own_delay_ms, false);
+            assert_eq!(sender.get_size(), MIN_NETWORK_WINDOW / f64::from(MEMBER_COUNT));
+            (0..40).for_each(|_| sender.set_delays(BUSY_DELAY_MS, BUSY_DELAY_MS, true));
+            assert!(sender.get_size().is_finite(), "a backlog must not enter at once");
+            sender.set_delays(BUSY_DELAY_MS, BUSY_DELAY_MS, false);
+            assert!(sender.get_size().is_infinite());
+        }
     }
 
     #[test]
-    fn slow_first_delivery_does_not_raise_the_target() {
-        let (mut window, limits) = (SendWindow::default(), create_limits(4));
-        window.set_idle_latency(estimate_idle_latency(Duration::from_millis(5), Duration::from_millis(2)));
-        window.record_delivery(Duration::from_secs(4), &limits, Duration::from_secs(4), 4e6, false);
-        assert!((0.95e6..1.05e6).contains(&window.window));
+    fn late_message_keeps_the_window_open_while_the_network_has_no_queues() {
+        for network_delay_ms in [0, BUSY_DELAY_MS] {
+            let mut sender = Sender::new();
+            sender.set_delays(network_delay_ms, 0, true);
+            let has_spare_capacity = network_delay_ms == 0;
+            let size = sender.window.get_size(&sender.limits, Duration::from_millis(2500));
+            assert_eq!(size.is_infinite(), has_spare_capacity);
+            sender.record_delivery(2500, 1e6);
+            assert_eq!(sender.get_size().is_infinite(), has_spare_capacity);
+        }
     }
 
     #[test]
     fn window_follows_what_the_network_delivers_in_the_target_latency() {
-        let (mut window, limits) = (SendWindow::default(), create_limits(4));
-        window.set_idle_latency(Duration::from_millis(100));
-        let mut record = |latency_ms, in_flight_cost| {
-            window.record_delivery(Duration::ZERO, &limits, Duration::from_millis(latency_ms), in_flight_cost, false);
-            window.window
-        };
-        assert_eq!(record(50, 1e6), f64::INFINITY);
-        assert!((0.95e6..1.05e6).contains(&record(4000, 4e6)));
-        assert!((1.9e6..2.1e6).contains(&record(500, 1e6)));
+        let mut sender = Sender::new();
+        sender.set_delays(CONGESTED_DELAY_MS, 0, true);
+        // A slow first delivery does not raise the target.
+        for (latency_ms, preceding_cost, expected_size) in [(4000, 4e6, 1e6), (500, 1e6, 2e6), (2000, 2e6, 1e6)] {
+            sender.record_delivery(latency_ms, preceding_cost);
+            assert!((0.95..1.05).contains(&(sender.get_size() / expected_size)), "latency_ms {latency_ms}");
+        }
+    }
+
+    #[test]
+    fn slow_node_in_a_fast_network_grows_its_window() {
+        let mut sender = Sender::new();
+        for _ in 0..8 {
+            sender.set_delays(0, 200, true);
+            sender.record_delivery(600, sender.get_size());
+        }
+        assert!(sender.get_size() > 500e3, "size {}", sender.get_size());
+    }
+
+    #[test]
+    fn minimum_is_a_share_of_all_deliveries_and_a_larger_late_message_is_followed_by_a_pause() {
+        let cases = [
+            (CONGESTED_DELAY_MS, 1e3, 0),
+            (CONGESTED_DELAY_MS, 8.2e3, 3),
+            (CONGESTED_DELAY_MS, 64e3, MAX_MEAN_PAUSE.as_secs()),
+            (BUSY_DELAY_MS, 64e3, 2),
+            (0, 64e3, 0),
+        ];
+        for (network_delay_ms, cost, expected_seconds) in cases {
+            let mut sender = Sender::new();
+            let advance_time = |sender: &mut Sender| {
+                sender.delivered_bytes += 20_000;
+                sender.set_delays(network_delay_ms, 0, true);
+            };
+            (0..400).for_each(|_| advance_time(&mut sender));
+            sender.window.record_delivery(&sender.limits, Duration::from_secs(4), 0.0, cost, 0.5);
+            assert_eq!((2000.0..2050.0).contains(&sender.get_size()), network_delay_ms > 0);
+            let delivered_at = sender.now;
+            while sender.window.is_paused() {
+                advance_time(&mut sender);
+            }
+            assert_eq!((sender.now - delivered_at).as_secs(), expected_seconds, "{network_delay_ms} ms, cost {cost}");
+        }
+    }
+
+    #[test]
+    fn target_adapts_to_a_nearly_empty_network_that_stays_slow() {
+        let mut sender = Sender::new();
+        for _ in 0..20 {
+            (0..60).for_each(|_| sender.set_delays(CONGESTED_DELAY_MS, 0, true));
+            sender.record_delivery(3000, sender.get_size());
+        }
+        assert!(sender.get_size() > 20e3, "size {}", sender.get_size());
+    }
+
+    #[test]
+    fn slow_syncs_are_no_queue() {
+        let delay = QueueDelay::new(HopDelay(Duration::from_millis(600)), Duration::from_millis(200));
+        assert!(!Sender::new().window.is_congestion(delay));
     }
 }

@@ -7,7 +7,6 @@ use bytes::Bytes;
 
 use super::api::{FailureCause, Link};
 use super::outbox::{Body, Number, Request};
-use super::requests::OVERLOAD_MEMORY;
 use super::{Context, Phase, Publisher};
 use crate::current_state::OwnChange;
 use crate::durability::Log;
@@ -237,11 +236,6 @@ impl Publisher {
     /// Returns the next slot that is durable, has a roster version that a quorum holds, and fits the windows.
     pub fn poll_sendable(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
         let now = context.now.monotonic;
-        self.flight.window.has_spare_capacity = !context.is_overloaded;
-        self.flight.window.set_idle_latency(context.idle_latency);
-        if context.is_overloaded {
-            self.limited_until = now + OVERLOAD_MEMORY;
-        }
         while self.flight.get_first_unsent().is_some_and(|(first, _)| context.frontier.contains(first.slot)) {
             self.flight.pop_unsent();
         }

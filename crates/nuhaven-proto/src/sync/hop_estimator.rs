@@ -10,7 +10,7 @@ use crate::hop_delay::{HopDelay, Hops, TransportDelays};
 use crate::sample::Voter;
 
 /// The timeouts of an unloaded network allow for this delay per hop: two default batch intervals.
-const UNLOADED_DELAY: Duration = Duration::from_millis(40);
+pub const UNLOADED_DELAY: Duration = Duration::from_millis(40);
 /// The time constant of a node's own delay, and the most that one sample contributes to it.
 const SMOOTHING_TIME: Duration = Duration::from_millis(500);
 const MAX_GAIN: f64 = 0.5;
@@ -48,6 +48,11 @@ impl HopDelayEstimator {
     /// to that than to longer intervals, which need fewer packets. See `journal/bug-X1-congestion-collapse.md`.
     pub fn min_interval(&self) -> Duration {
         self.min_interval
+    }
+
+    /// Returns this node's own delay while the next batch is already `lateness` overdue.
+    pub fn get_present_delay(&self, lateness: Duration) -> HopDelay {
+        to_hop_delay(self.own_delay.max(lateness))
     }
 
     pub fn get_transport_delays(&self) -> TransportDelays {
