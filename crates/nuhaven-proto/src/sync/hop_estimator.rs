@@ -16,8 +16,8 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(500);
 const MAX_GAIN: f64 = 0.5;
 /// At this interval, a batch's packets already cost little beside its messages, and three votes take a quarter of totality's limit.
 const MAX_INTERVAL: Duration = Duration::from_millis(400);
-/// The time constant with which the interval falls. It spans a decision, since the load arrives in waves of that period.
-const INTERVAL_DECAY_TIME: Duration = Duration::from_secs(4);
+/// The time constant of the interval. It spans a decision, since the load arrives in waves of that period.
+const INTERVAL_SMOOTHING_TIME: Duration = Duration::from_secs(4);
 /// A busy voter sends several frames in this time.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -72,8 +72,8 @@ impl HopDelayEstimator {
             *delay = delay.mul_f64(1.0 - gain) + sample.mul_f64(gain);
         }
         let lost_time = to_hop_delay(self.cpu_delay.min(self.estimate)).get_margin(Hops::Decision);
-        let decayed_interval = self.min_interval.div_f64(1.0 + elapsed.div_duration_f64(INTERVAL_DECAY_TIME));
-        self.min_interval = decayed_interval.max(lost_time.min(MAX_INTERVAL));
+        let gain = gain * SMOOTHING_TIME.div_duration_f64(INTERVAL_SMOOTHING_TIME);
+        self.min_interval = (self.min_interval.mul_f64(1.0 - gain) + lost_time.mul_f64(gain)).min(MAX_INTERVAL);
     }
 
     /// Records the delay in a frame. A voter of release 0.9.0 states none, and counts as fast.
@@ -165,6 +165,17 @@ mod tests {
             estimator.update_estimate(Duration::ZERO, list_voters(), 7);
             (1..10).for_each(|index| estimator.record_batch(index * SECOND, lateness, SECOND, Duration::ZERO));
             assert_eq!(estimator.min_interval(), expected);
+        }
+    }
+
+    #[test]
+    fn pause_of_all_nodes_lengthens_no_default_interval_much() {
+        let mut estimator = create_estimator(10);
+        estimator.update_estimate(Duration::ZERO, list_voters(), 7);
+        estimator.record_batch(SECOND, SECOND, SECOND, Duration::ZERO);
+        for _ in 0..100 {
+            record_batches(&mut estimator, 1, Duration::ZERO);
+            assert!(estimator.min_interval() < 2 * UNLOADED_DELAY, "{:?}", estimator.min_interval());
         }
     }
 
