@@ -22,6 +22,9 @@ They have its own signature, so a hostile observer can only delay it. The fence 
 | Terms that follow the clock without a random step | A restored host's clock can be behind, and the voter would still lack its updates. |
 | Refuse a roster with one voter | Released rosters must keep working. |
 
+**A flaw of the first version,** found by rereading it. An observer that had been promoted in a roster which it lacked answered without a promise, and the sender counted it as a voter.
+An observer now inverts the nonce, which a sender accepts only from an observer, and 0.9.0 never does. `answer_of_an_observer_is_no_promise_after_its_promotion` covers it.
+
 **Cost.** While an observer is offline or runs 0.9.0, which does not answer, the only voter signs 2.5 s later after each start.
 
 **What remains.** The fence adopts no more than an echo window of updates, and none that the observers have pruned. An observer that is offline during the fence is not heard. The voter's state then lacks those entries without naming itself.

@@ -5,6 +5,7 @@ use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart
 use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::engine::FailureCause;
 use nuhaven_proto::message::Draft;
+use nuhaven_proto::roster::Role;
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_proto::wire::{self, FencePacket, FenceReply};
 use nuhaven_store::{FileSystem, StoreError};
@@ -382,4 +383,28 @@ fn witness_names_its_last_delivery_after_many_roster_versions_with_only_carriers
     run.assert_publications(0..8, &expected);
     // The oracle counts the denials as disk losses.
     run.finish(&[1, 2]);
+}
+
+/// Three observers are voters in a roster that they do not get. With their answers, the sender would have a quorum.
+#[test]
+fn answer_of_an_observer_is_no_promise_after_its_promotion() {
+    let mut script = Script::new(10);
+    script.options.observers = (7..10).collect();
+    let mut run = script.start_run();
+    run.run_for(TOTALITY_MS);
+    run.drop_packets(&[SENDER, 7, 8, 9], |packet| match decode_control(packet) {
+        Some(wire::Packet::Roster(_)) => packet.receiver.index() >= 7,
+        Some(wire::Packet::Fence(_)) => (4..7).contains(&packet.sender.index()),
+        _ => false,
+    });
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    run.simulation.apply_action(&Action::SetRoles((7..10).map(|node| (node, Role::Voter)).collect()));
+    run.simulation.apply_action(&Action::ApplyRoster { node: SENDER });
+    run.run_for(2 * TOTALITY_MS);
+    assert_eq!([SENDER, 7].map(|node| run.simulation.get_engine(node).rosters().current_version()), [2, 1]);
+    assert!(!run.simulation.get_engine(SENDER).is_history_known());
+    run.pass_all_packets();
+    run.run_for(2 * TOTALITY_MS);
+    assert!(run.simulation.get_engine(SENDER).is_history_known());
 }

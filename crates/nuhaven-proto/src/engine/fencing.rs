@@ -56,7 +56,8 @@ impl Engine {
         }
         if is_witness {
             let slots = self.list_proposal_slots(sender, signing_key);
-            let reply = FenceReply { nonce: request.nonce, roster_version, accepted: None, previous: None, slots };
+            // The sender may know this node as a voter already. With the inverted nonce, no release counts the reply as a promise.
+            let reply = FenceReply { nonce: !request.nonce, roster_version, accepted: None, previous: None, slots };
             return self.send_fence_answer(sender, FencePacket::Reply(reply));
         }
         let promised = self.acceptor.get_promise(sender, signing_key).map(|promise| promise.promised);
@@ -142,7 +143,10 @@ impl Engine {
         self.proposer.is_verified(signed)
     }
 
-    fn handle_fence_reply(&mut self, peer: MemberId, reply: FenceReply) {
+    fn handle_fence_reply(&mut self, peer: MemberId, mut reply: FenceReply) {
+        if self.get_role(peer) == Role::Observer {
+            reply.nonce = !reply.nonce;
+        }
         let proofs = || reply.accepted.into_iter().chain(reply.previous);
         if !self.proposer.is_current(&reply)
             || reply.slots.iter().any(|reference| reference.slot.sender != self.member_id)
