@@ -75,7 +75,7 @@ fn totality_holds_with_less_than_one_message_in_flight_per_sender() {
     let workload = "--nodes 40 --duration 20 --rate 25 --payload-size 65536 --reply-fraction 0";
     let report = run_workload(workload, Options { disk_mib_per_second: Some(0.4), ..Options::default() });
     let delivered_count = report.goodput_by_second[5..20].iter().sum::<u64>();
-    assert!(delivered_count >= 72, "delivered_count {delivered_count} is below 0.8 of the disks' speed");
+    assert!(delivered_count >= 77, "delivered_count {delivered_count} is below 0.8 of the disks' speed");
 }
 
 #[test]

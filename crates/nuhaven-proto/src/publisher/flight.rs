@@ -62,6 +62,12 @@ impl Flight {
         self.window.get_size(limits, self.get_oldest().map_or(Duration::ZERO, |(_, sent_at)| now - sent_at))
     }
 
+    /// A window stays limiting until no signed slot is left, so a sender with a backlog does not regain the light size.
+    pub fn update_limiting(&mut self, now: Duration, limits: &Limits) {
+        let is_full = self.cost >= self.get_window_size(now, limits) || self.window.is_paused();
+        self.window.is_limiting = !self.unsent.is_empty() && (self.window.is_limiting || is_full);
+    }
+
     pub fn has_room(&self, now: Duration, limits: &Limits, echo_window: Window) -> bool {
         self.cost < self.get_window_size(now, limits)
             && !self.window.is_paused()

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | Open | Unlimited, until the network or this node is congested or an own message is late | The [`HopDelay`], which a sender knows before its first message |
 //! | Measured | What the network delivers of this sender in the *target latency* | The latency of each own message |
+//! | Light | A larger share than the minimum, for a sender whose messages do not wait for the window and are at most slightly late | This node's deliveries |
 //! | Minimum | An equal share of what the network delivers of all senders in that time | This node's deliveries |
 //!
 //! The minimums of any number of senders thus fit the network. One that is below a message makes its sender pause.
@@ -23,6 +24,10 @@ const MIN_QUEUEING_TIME: Duration = Duration::from_millis(350);
 const REPAIR_TIME: Duration = Duration::from_secs(2);
 /// The minimum windows take this share of the network. The rest follows the latency, even if all members are busy.
 const MINIMUM_SHARE: f64 = 0.5;
+/// The light size is this share of what the network delivers in the target. Few senders need it at the same time.
+const LIGHT_SHARE: f64 = 1.0 / 64.0;
+/// The senders with a backlog hold the latency at the target, and so yield before it reaches this multiple.
+const LIGHT_TARGET_FACTOR: f64 = 1.4;
 /// The least sum of the minimum windows: two maximal payloads.
 const MIN_NETWORK_WINDOW: f64 = 131_072.0;
 /// This share of the minimum is added to the measured size, which makes competing senders converge to equal windows.
@@ -96,6 +101,8 @@ pub struct SendWindow {
     /// What [`BASE_DRIFT`] has added to the base latency.
     drift: Duration,
     pause: Pause,
+    /// Whether a message waits for this window.
+    pub is_limiting: bool,
     conditions: Conditions,
     updated_at: Duration,
 }
@@ -112,6 +119,7 @@ impl Default for SendWindow {
             idle_latency,
             drift,
             pause,
+            is_limiting: false,
             conditions,
             updated_at,
         }
@@ -159,7 +167,10 @@ impl SendWindow {
         let size = self.compute_measured_size(limits);
         self.window = if is_late { size } else { self.window.max(size) };
         // The messages of many senders are delivered at once, so equal pauses would end at once.
-        let needs_pause = is_late && !self.has_spare_capacity() && cost > self.get_size(limits, Duration::ZERO);
+        let needs_pause = is_late
+            && !self.is_light(limits, Duration::ZERO)
+            && !self.has_spare_capacity()
+            && cost > self.get_size(limits, Duration::ZERO);
         self.pause = Pause { cost, remaining_share: if needs_pause { 2.0 * random } else { 0.0 } };
     }
 
@@ -167,12 +178,14 @@ impl SendWindow {
     /// at its minimum: in an overloaded network, the delivery that would shrink it comes seconds later.
     pub fn get_size(&self, limits: &Limits, oldest_age: Duration) -> f64 {
         let window = if oldest_age > self.compute_target(limits) { 0.0 } else { self.window };
-        window.max(self.compute_min_size(limits))
+        let light_size = LIGHT_SHARE * self.network_rate * self.compute_target(limits).as_secs_f64();
+        window.max(self.compute_min_size(limits)).max(if self.is_light(limits, oldest_age) { light_size } else { 0.0 })
     }
 
-    /// Returns the measured or the minimum size, without any time for repairs.
+    /// Returns the measured, light or minimum size, without any time for repairs.
     pub fn get_congested_size(&self, limits: &Limits) -> f64 {
-        (self.own_rate * self.compute_busy_target(limits).as_secs_f64()).max(self.compute_min_size(limits))
+        let rate = self.own_rate.max(LIGHT_SHARE * self.network_rate);
+        (rate * self.compute_busy_target(limits).as_secs_f64()).max(self.compute_min_size(limits))
     }
 
     /// Returns whether `delay` on each hop of a decision would take twice the time that the target has for queues.
@@ -198,6 +211,10 @@ impl SendWindow {
 
     fn has_spare_capacity(&self) -> bool {
         self.conditions.network_delay.0.is_zero()
+    }
+
+    fn is_light(&self, limits: &Limits, oldest_age: Duration) -> bool {
+        !self.is_limiting && self.latency.max(oldest_age) <= self.compute_target(limits).mul_f64(LIGHT_TARGET_FACTOR)
     }
 
     fn is_late(&self, limits: &Limits) -> bool {
@@ -357,6 +374,20 @@ mod tests {
                 advance_time(&mut sender);
             }
             assert_eq!((sender.now - delivered_at).as_secs(), expected_seconds, "{network_delay_ms} ms, cost {cost}");
+        }
+    }
+
+    #[test]
+    fn sender_without_waiting_messages_is_not_limited_by_a_slightly_late_delivery() {
+        for (is_limiting, latency_ms, is_light) in [(false, 1300, true), (true, 1300, false), (false, 1500, false)] {
+            let mut sender = Sender::new();
+            for _ in 0..400 {
+                sender.delivered_bytes += 200_000;
+                sender.set_delays(CONGESTED_DELAY_MS, 0, true);
+            }
+            sender.window.is_limiting = is_limiting;
+            sender.window.record_delivery(&sender.limits, Duration::from_millis(latency_ms), 0.0, 32e3, 0.5);
+            assert_eq!((sender.get_size() > 60e3, sender.window.is_paused()), (is_light, !is_light));
         }
     }
 
