@@ -280,7 +280,7 @@ impl Engine {
             network_delay: QueueDelay::new(self.limits.hop_delay, self.get_sync_time()),
             own_delay: self.get_own_queue_delay(Duration::ZERO),
             idle_latency: estimate_idle_latency(self.estimate_idle_round_trip_time(), self.get_sync_time()),
-            min_interval: self.hop_delays.min_interval(),
+            sync_delay: self.durability.get_sync_delay(self.now.monotonic),
             delivered_count: self.counters.delivered_messages,
             delivered_bytes: self.counters.delivered_payload_bytes,
         };

@@ -19,6 +19,10 @@ use crate::sync::UNLOADED_DELAY;
 
 /// The target is the base latency, five vote intervals, and a time in queues: half of the base latency, and at least this.
 const MIN_QUEUEING_TIME: Duration = Duration::from_millis(350);
+/// Nodes that lack CPU take larger batches at longer intervals, and so deliver more. The target allows for this multiple of
+/// the resulting delay instead of the vote intervals, up to a limit that keeps totality.
+const BATCHING_FACTOR: u32 = 12;
+const MAX_BATCHING_TIME: Duration = Duration::from_secs(2);
 /// Added to the target while the network has no queues. A busy chain then waits for messages that attackers have dropped,
 /// and a smaller window would not shorten that wait.
 const REPAIR_TIME: Duration = Duration::from_secs(2);
@@ -73,8 +77,8 @@ pub struct Conditions {
     pub own_delay: QueueDelay,
     /// See [`estimate_idle_latency`].
     pub idle_latency: Duration,
-    /// The interval of batches and frames that a lack of CPU causes.
-    pub min_interval: Duration,
+    /// The age of the oldest unfinished sync.
+    pub sync_delay: Duration,
     /// This node's deliveries of all senders since its start, and the size of their payloads.
     pub delivered_count: u64,
     pub delivered_bytes: u64,
@@ -131,7 +135,8 @@ impl SendWindow {
     pub fn set_conditions(&mut self, now: Duration, limits: &Limits, conditions: Conditions, has_backlog: bool) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let network_delay = conditions.network_delay.max(self.conditions.network_delay.decay(elapsed));
-        let previous = std::mem::replace(&mut self.conditions, Conditions { network_delay, ..conditions });
+        let sync_delay = QueueDelay(conditions.sync_delay).max(QueueDelay(self.conditions.sync_delay).decay(elapsed)).0;
+        let previous = std::mem::replace(&mut self.conditions, Conditions { network_delay, sync_delay, ..conditions });
         let delivered_cost = ((conditions.delivered_count - previous.delivered_count) as f64 * limits.get_cost(0))
             .max((conditions.delivered_bytes - previous.delivered_bytes) as f64);
         self.network_rate =
@@ -230,9 +235,11 @@ impl SendWindow {
     }
 
     fn compute_busy_target(&self, limits: &Limits) -> Duration {
+        // A longer queue gains a disk nothing.
+        let cpu_delay = self.conditions.network_delay.0.saturating_sub(self.conditions.sync_delay);
         self.get_base_latency()
             + self.drift
-            + 5 * limits.vote_interval.max(self.conditions.min_interval)
+            + (5 * limits.vote_interval).max(MAX_BATCHING_TIME.min(BATCHING_FACTOR * cpu_delay))
             + self.get_queueing_time()
     }
 
@@ -263,7 +270,7 @@ mod tests {
     const BUSY_DELAY_MS: u64 = 50;
     const CONGESTED_DELAY_MS: u64 = 100;
 
-    /// A sender whose target is 1,015 ms while the network has queues.
+    /// A sender whose target is 1,015 ms while the network waits for its disks.
     struct Sender {
         window: SendWindow,
         limits: Limits,
@@ -289,6 +296,7 @@ mod tests {
                 own_delay,
                 idle_latency: Duration::from_millis(100),
                 delivered_bytes: self.delivered_bytes,
+                sync_delay: network_delay.0,
                 ..Conditions::default()
             };
             self.now += Duration::from_millis(50);
