@@ -23,8 +23,8 @@ const MIN_QUEUEING_TIME: Duration = Duration::from_millis(350);
 /// the resulting delay instead of the vote intervals, up to a limit that keeps totality.
 const BATCHING_FACTOR: u32 = 12;
 const MAX_BATCHING_TIME: Duration = Duration::from_secs(2);
-/// Added to the target while the network has no queues. A busy chain then waits for messages that attackers have dropped,
-/// and a smaller window would not shorten that wait.
+/// Added to the target while the network has no queues, and less of it up to a congestion. A busy chain then waits for
+/// messages that attackers have dropped, and a smaller window would not shorten that wait.
 const REPAIR_TIME: Duration = Duration::from_secs(2);
 /// The minimum windows take this share of the network. The rest follows the latency, even if all members are busy.
 const MINIMUM_SHARE: f64 = 0.5;
@@ -195,7 +195,11 @@ impl SendWindow {
 
     /// Returns whether `delay` on each hop of a decision would take twice the time that the target has for queues.
     pub fn is_congestion(&self, delay: QueueDelay) -> bool {
-        delay.0 * Hops::Decision as u32 > 2 * self.get_queueing_time()
+        self.compute_congestion(delay) > 1.0
+    }
+
+    fn compute_congestion(&self, delay: QueueDelay) -> f64 {
+        (delay.0 * Hops::Decision as u32).div_duration_f64(2 * self.get_queueing_time())
     }
 
     /// Returns whether the next message waits because the last one was late and larger than the window.
@@ -244,7 +248,8 @@ impl SendWindow {
     }
 
     fn compute_target(&self, limits: &Limits) -> Duration {
-        self.compute_busy_target(limits) + REPAIR_TIME * u32::from(self.has_spare_capacity())
+        let spare_share = (1.0 - self.compute_congestion(self.conditions.network_delay)).max(0.0);
+        self.compute_busy_target(limits) + REPAIR_TIME.mul_f64(spare_share)
     }
 
     /// Returns the sum of all members' minimum windows.
@@ -270,7 +275,7 @@ mod tests {
     const BUSY_DELAY_MS: u64 = 50;
     const CONGESTED_DELAY_MS: u64 = 100;
 
-    /// A sender whose target is 1,015 ms while the network waits for its disks.
+    /// A sender whose target is 1,015 ms while the network's disks are congested.
     struct Sender {
         window: SendWindow,
         limits: Limits,
@@ -376,7 +381,7 @@ mod tests {
             };
             (0..400).for_each(|_| advance_time(&mut sender));
             sender.window.record_delivery(&sender.limits, Duration::from_secs(4), 0.0, cost, 0.5);
-            assert_eq!((2000.0..2050.0).contains(&sender.get_size()), network_delay_ms > 0);
+            assert_eq!((2000.0..2050.0).contains(&sender.get_size()), network_delay_ms == CONGESTED_DELAY_MS);
             let delivered_at = sender.now;
             while sender.window.is_paused() {
                 advance_time(&mut sender);
