@@ -287,11 +287,15 @@ fn blocked_engine_thread_is_reported_until_it_continues() {
 /// Returns the response to `path`, whose reads are blocked while more than 8 MiB is published.
 fn request_during_pruning(node: &Node, path: &str) -> reqwest::blocking::Response {
     let get_oldest_cursor = || node.get("/v1/status").expect_json::<Status>(200).storage.oldest_cursor;
+    // Retention waits for the current state, which reads on the same threads. So it must be at the end of the log.
+    node.wait_for_status("/v1/state", 200);
     std::thread::scope(|scope| {
         let read_guard = node.file_system.block_reads(Some("replay"));
         let response = scope.spawn(|| node.get(path).send().unwrap());
         std::thread::sleep(Duration::from_millis(500));
         assert!(!response.is_finished(), "precondition: the request needs a read");
+        // The started read stays blocked, and those of the current state pass.
+        node.file_system.delay_reads(Some("no thread"), Duration::ZERO);
         let oldest_cursor = get_oldest_cursor();
         (0..160).for_each(|_| drop(node.publish([1; 65_536])));
         wait_until("pruning", || get_oldest_cursor() != oldest_cursor);
