@@ -17,6 +17,7 @@ That timestamp is in the table, so a restart does not change it. If one listing 
 | Delete a fixed time after the expiry | A clock can be ahead by any amount. |
 
 **Tests.** `entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks` replaces the test of C2, which expected the deletion. `listing_omits_the_entries_that_have_expired_by_three_clocks` and `partial_fetch_replaces_an_expired_entry_at_the_ceiling` cover the rest.
+The mutation "a sender's clock deletes entries" changed only the clock of the deletion, which no simulated sender now reaches. It deletes at every record again, and the same test catches it.
 
 **Cost.** A sender of expiring entries with ever new subjects now holds its ceiling at every node: up to 320 MiB of disk, and 420 bytes of memory per entry. Queries and listings scan those entries. Neither was measured.
 After a rollback, 0.9.0 removes the expired ones at the sender's next record, before it checks its limit.

@@ -265,8 +265,10 @@ MUTATIONS = [
     Mutation(
         "a sender's clock deletes entries",
         "../../nuhaven-store/src/current/transaction.rs",
-        "header.timestamp_micros().min(notes.delivered_at_micros)",
-        "header.timestamp_micros()",
+        "self.try_make_room(sender, subject_hash, size, expired_micros)",
+        "let expired = Vec::from_iter(self.table.get_sender(sender).iter_expired(header.timestamp_micros()));"
+        "expired.into_iter().for_each(|(seq, _)| self.apply_change(Change::Remove(sender, seq)));"
+        "true",
         STATE_TEST,
         "CurrentState",
     ),
