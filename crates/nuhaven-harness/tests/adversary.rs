@@ -17,7 +17,12 @@ use serde_json::Value;
 
 /// Simulates 20 nodes, 4 of them Byzantine, for 5 s. One honest node restarts and another is cut off meanwhile.
 fn simulate_behavior(behavior: &str, options: Options) -> Value {
+    simulate_seed(behavior, ScenarioArguments::default().seed, options)
+}
+
+fn simulate_seed(behavior: &str, seed: u64, options: Options) -> Value {
     let arguments = ScenarioArguments {
+        seed,
         node_count: 20,
         rate: 60.0,
         duration: 5.0,
@@ -96,7 +101,7 @@ define_simulated_tests! {
     equivocate_partition: equivocation_broadcasts, byzantine_deliveries, evidence_records;
     equivocate_twin: second_host_streams, evidence_records;
     withhold_all: early_echo_frames, withheld_pulls, pull_timeouts;
-    withhold_half: half_payloads, malformed_packets, invalid_signatures;
+    withhold_half: half_payloads, malformed_packets;
     withhold_slow: early_echo_frames, slow_replies;
     withhold_header: early_echo_frames, slow_replies;
     withhold_predict: predicted_echo_frames;
@@ -340,6 +345,19 @@ fn real_nodes_tolerate_one_key_on_two_hosts() {
 #[test]
 fn real_nodes_tolerate_incomplete_packets() {
     assert_attack_is_tolerated(&run_behavior("withhold-fragment"), &["incomplete_packets"]);
+}
+
+/// Few pulls reach these attackers in one run, and a zeroed payload is verified only if no honest copy has preceded it.
+#[test]
+fn zeroed_payloads_of_withhold_half_count_as_invalid_signatures() {
+    let count_invalid_signatures = |seed| {
+        let report = simulate_seed("withhold-half", seed, Options::default());
+        assert_attack_is_tolerated(&report, &[]);
+        assert_eq!(report["delivered_everywhere"], report["published"]);
+        report["engine_counters"]["invalid_signatures"].as_u64().unwrap()
+    };
+    let counts = [1, 2, 3, 4].map(count_invalid_signatures);
+    assert!(counts.iter().any(|&count| count > 0), "invalid_signatures are {counts:?}");
 }
 
 /// A truncated message is malformed and causes no ban. A zeroed payload counts as an invalid signature.

@@ -110,6 +110,22 @@ fn other_version_of_an_equivocator_is_queried_only_once_it_may_have_an_honest_re
 }
 
 #[test]
+fn dropped_echoes_are_queried_from_their_voters_if_they_complete_a_quorum() {
+    let (mut node, _) = Node::start_voting();
+    let [abandoned, incomplete, complete] =
+        [2, 3, 4].map(|incarnation| node.sign_edited(None, |draft| draft.slot.seq = Seq::new(1, incarnation, 0)));
+    // A voter has one claim per sender for its echoes in unknown chains.
+    node.send_ends(0..170, &abandoned, ECHOED);
+    node.send_ends(0..20, &incomplete, ECHOED);
+    node.send_ends(0..170, &complete, ECHOED);
+    node.push_messages(&[incomplete.clone(), complete.clone()]);
+    node.send_ends(170..400, &incomplete, ECHOED);
+    assert_eq!(list_queried_voters(&mut node, 100), BTreeSet::new());
+    node.send_ends(170..400, &complete, ECHOED);
+    assert_eq!(list_queried_voters(&mut node, 100), node.voters[..170].iter().copied().collect());
+}
+
+#[test]
 fn commits_of_a_delayed_message_are_queried_only_once_they_are_overdue() {
     let (mut node, held) = Node::start_voting();
     node.run_steps(200);

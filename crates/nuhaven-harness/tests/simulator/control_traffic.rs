@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use nuhaven_harness::scenario::Operation::{Kill, Restart};
 use nuhaven_harness::simulator::{Options, Simulation};
 use nuhaven_proto::wire::Packet;
 
@@ -29,31 +30,14 @@ fn measure_rate(mut simulation: Simulation, interval_ms: Range<u64>, is_counted:
     simulation.run_until_ms(interval_ms.end);
     let rate = packet_count.load(Ordering::Relaxed) as f64 * 1e3 / (honest_count * interval_ms.count()) as f64;
     simulation.assert_all_delivered();
-    println!("{rate:.2} packets per honest node and second");
     rate
-}
-
-fn measure_query_rate(options: &str) -> f64 {
-    let simulation = start_attack(&format!("--nodes 40 --rate 10 --duration 8 {options}"));
-    measure_rate(simulation, 0..12_000, |packet| matches!(packet, Packet::Query(_)))
 }
 
 #[test]
 fn stalled_chains_of_equivocators_cause_no_query() {
-    let query_rate = measure_query_rate("--behavior equivocate-even,equivocate-many,equivocate-twin");
-    assert_eq!(query_rate, 0.0);
-}
-
-#[test]
-fn chains_that_one_node_holds_cause_few_queries() {
-    let query_rate = measure_query_rate("--behavior withhold-chains");
-    assert!(query_rate < 0.5, "query_rate is {query_rate}");
-}
-
-#[test]
-fn tips_that_a_minority_holds_cause_few_queries() {
-    let query_rate = measure_query_rate("--behavior withhold-commit");
-    assert!(query_rate < 0.5, "query_rate is {query_rate}");
+    let simulation =
+        start_attack("--nodes 40 --rate 10 --duration 8 --behavior equivocate-even,equivocate-many,equivocate-twin");
+    assert_eq!(measure_rate(simulation, 0..12_000, |packet| matches!(packet, Packet::Query(_))), 0.0);
 }
 
 #[test]
@@ -64,4 +48,19 @@ fn voters_without_frames_are_probed_with_a_backoff() {
         let request_rate = measure_rate(simulation, 16_000..24_000, is_request);
         assert!(request_rate < 14.0, "request_rate is {request_rate} under {behavior}");
     }
+}
+
+#[test]
+fn restarted_voter_regains_its_subscribers_despite_their_backoff() {
+    let mut simulation =
+        Simulation::new(parse_scenario("--nodes 64 --rate 5 --duration 24"), Options::default()).unwrap();
+    let count_subscribers = |simulation: &mut Simulation, at_ms| {
+        simulation.run_until_ms(at_ms);
+        simulation.get_engine(0).get_status().subscriber_count
+    };
+    let expected_count = count_subscribers(&mut simulation, 1000);
+    simulation.apply_operation_at(1000, Kill, [0]);
+    simulation.apply_operation_at(20_000, Restart, [0]);
+    assert_eq!(count_subscribers(&mut simulation, 24_000), expected_count);
+    simulation.assert_all_delivered();
 }

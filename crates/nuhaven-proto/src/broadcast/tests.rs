@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use super::announcement::MAX_INACTIVE_FORKED_CHAINS;
 use super::{Admission, Certainty};
-use crate::message::Header;
+use crate::message::{Evidence, Header};
 use crate::roster::Roster;
 use crate::sample::Voter;
 use crate::storage::Gap;
 use crate::test_support::{TestNode, create_chain, create_key, create_roster, create_slot};
 use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
-use crate::votes::Binder;
+use crate::votes::{Binder, Branch};
 
 fn count_votes(node: &mut TestNode, voters: &[Voter], header: &Header, votes: Votes) -> Vec<MessageRef> {
     let mut binder = Binder::default();
@@ -118,6 +118,31 @@ fn restored_votes_on_two_branches_are_announced_with_their_ids() {
     let announcement = node.broadcast.take_announcements(Duration::from_secs(1)).remove(0);
     assert_eq!(announcement.branch, None);
     assert_eq!(announcement.explicit, [(other.reference(), Votes::ECHO), (chain[1].reference(), later_votes)]);
+}
+
+#[test]
+fn votes_are_announced_with_their_ids_once_there_is_evidence_for_their_chain() {
+    let mut node = TestNode::new(10);
+    let [first, second] = [0, 1].map(|payload| create_chain(create_slot(1, 1, 0), None, 1, payload).remove(0));
+    node.store_headers(std::slice::from_ref(&first));
+    node.apply_rules();
+    assert_eq!(node.broadcast.take_announcements(Duration::ZERO)[0].explicit, []);
+    node.broadcast.add_evidence(create_key(1).public_keys().signing, Evidence { first: first.clone(), second });
+    assert_eq!(node.broadcast.take_announcements(Duration::ZERO)[0].explicit, [(first.reference(), Votes::ECHO)]);
+}
+
+#[test]
+fn voter_that_is_ahead_in_a_stalled_chain_announces_its_ready_prefix() {
+    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 5, 0));
+    let voters = node.list_voters();
+    node.store_headers(&chain);
+    count_votes(&mut node, &voters[1..4], &chain[1], Votes::READY);
+    node.broadcast.set_time(Duration::from_secs(2));
+    let ready_prefixes = [3, 1].map(Duration::from_secs).map(|stall_timeout| {
+        node.broadcast.mark_unannounced(chain[0].slot());
+        node.broadcast.take_announcements(stall_timeout)[0].ready_prefix
+    });
+    assert_eq!(ready_prefixes, [None, Some(Branch { tip: chain[1].reference(), ends: [2, 2, 0, 0] })]);
 }
 
 #[test]

@@ -110,6 +110,19 @@ fn steps_count_once_their_tip_is_bound_and_a_merged_frame_replaces_lost_ones() {
 }
 
 #[test]
+fn tag_of_the_ready_prefix_binds_the_votes_below_an_unknown_tip() {
+    let (mut link, chain) = (Link::new(10, |_| 7), create_chain(create_slot(1, 1, 0), None, 9, 0));
+    link.node.store_headers(&chain[..4]);
+    link.send_frames(&[create_announcement(&chain[8], [9, 2, 2, 0])], false);
+    assert_eq!(link.apply_rules(), []);
+    let ready_prefix = Some(Branch { tip: chain[2].reference(), ends: [3, 3, 2, 0] });
+    link.send_frames(&[Announcement { ready_prefix, ..create_announcement(&chain[8], [9, 3, 2, 0]) }], false);
+    assert_eq!(link.apply_rules().len(), 2);
+    link.send_frames(&[Announcement { ready_prefix, ..create_announcement(&chain[8], [9, 3, 3, 0]) }], false);
+    assert_eq!(link.apply_rules().len(), 1);
+}
+
+#[test]
 fn one_request_permits_a_bounded_number_of_incomplete_streams() {
     let mut link = Link::new(10, |_| 1);
     let voter = link.voters[0].0;
