@@ -155,6 +155,7 @@ are the reasons for the present design.
 | [full-size-latency](full-size-latency.md) | Simulated latency at 3,000 nodes |
 | [vote-binding](vote-binding.md) | Group hashes for votes per message |
 | [cpu](cpu.md), [cpu-per-delivery](cpu-per-delivery.md) | CPU time per delivery |
+| [control-traffic](control-traffic.md) | Queries and probes under attack |
 | [cpu-overload](cpu-overload.md) | Collapse under a lack of CPU |
 | [pulls-and-catch-up](pulls-and-catch-up.md), [catch-up](catch-up.md), [catch-up-cpu](catch-up-cpu.md), [backlog-fetch](backlog-fetch.md) | Fetching a backlog |
 | [fair-budget](fair-budget.md), [send-window](send-window.md) | Sharing the budget, and senders' backlogs |

@@ -93,6 +93,6 @@ An unbound vote is a *claim*. It is never counted, but 177 claims show that a me
 | Situation | Response |
 |---|---|
 | Lost frame, or a new subscription | The subscriber asks for the changes since its last frame, and gets one *merged frame*, whose size depends only on the number of chains. |
-| Stalled chain | It queries the voters with claims for explicit ids, with a backoff until they answer, and then its whole sample. |
+| Stalled chain | It queries the voters whose claims [could advance the chain](control-traffic.md) for explicit ids, with a backoff until they answer. After an honest commit, it asks its whole sample. |
 | A `prev` names an unknown chain | Frames list only tips, so it asks its committee for the sender's other chains that it has missed. |
 | No traffic | It probes a few voters per second. A reply shows a lost last frame, a new roster or new evidence. |
