@@ -1,7 +1,7 @@
 //! The file in which a host saves its summary.
 //!
-//! It is one gzip stream: the line [`FORMAT_LINE`], one JSON line, and then one byte per sampled stage and per group and
-//! publication, which encodes the delay on a logarithmic scale.
+//! It is one gzip stream: the line [`FORMAT_LINE`], one JSON line, and then a code of [`DELAY_SCALE`] per sampled stage
+//! and per group and publication: first all low bytes, and then all high bytes.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -16,17 +16,16 @@ use serde::{Deserialize, Serialize};
 use crate::report::{CounterMap, Group, HostTimes, NODE_STAGE_COUNT, Summary};
 use crate::scenario::ScenarioArguments;
 
-const FORMAT_LINE: &[u8; 26] = b"nuhaven-harness summary 3\n";
+const FORMAT_LINE: &[u8; 26] = b"nuhaven-harness summary 4\n";
 
-/// The delay in milliseconds of each code: none, steps of 3% from 16 ms to 9 s, steps of 25% to 12 hours, and never.
-static DELAY_SCALE: LazyLock<[f32; 256]> = LazyLock::new(|| {
-    let mut scale = [0.0; 256];
-    scale[1] = 16.0;
-    for code in 2..255 {
-        scale[code] = scale[code - 1] * if code <= 216 { 1.03 } else { 1.25 };
-    }
-    scale[255] = f32::INFINITY;
-    scale
+/// Totality and the goodput by second depend on the difference of two delays, however long an update has waited at its sender.
+const MAX_DELAY_STEP_MS: f32 = 250.0;
+const NEVER_CODE: usize = u16::MAX as usize;
+
+/// The delay in milliseconds of each code: none, steps of 3% from 16 ms, steps of [`MAX_DELAY_STEP_MS`] to 4 hours, and never.
+static DELAY_SCALE: LazyLock<Vec<f32>> = LazyLock::new(|| {
+    let delays = std::iter::successors(Some(16.0), |delay: &f32| Some(delay + (delay * 0.03).min(MAX_DELAY_STEP_MS)));
+    [0.0].into_iter().chain(delays).take(NEVER_CODE).chain([f32::INFINITY]).collect()
 });
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -104,13 +103,16 @@ impl HostSummary {
         if reader.read_exact(&mut format_line).is_err() || format_line != *FORMAT_LINE {
             return Ok(None);
         }
-        let (mut json, mut codes) = (String::new(), Vec::new());
+        let (mut json, mut bytes) = (String::new(), Vec::new());
         reader.read_line(&mut json)?;
-        reader.read_to_end(&mut codes)?;
+        reader.read_to_end(&mut bytes)?;
+        let (low_bytes, high_bytes) = bytes.split_at(bytes.len() / 2);
+        let codes =
+            Vec::from_iter(low_bytes.iter().zip(high_bytes).map(|(low, high)| u16::from_le_bytes([*low, *high])));
         let mut result: Self = serde_json::from_str(&json)?;
         let stage_count = result.times.updates.len() * result.times.nodes.len() * NODE_STAGE_COUNT;
         let (stage_codes, codes) = codes.split_at_checked(stage_count).context("the stage times are incomplete")?;
-        let decode_delays = |codes: &[u8]| codes.iter().map(|code| DELAY_SCALE[usize::from(*code)]).collect();
+        let decode_delays = |codes: &[u16]| codes.iter().map(|code| DELAY_SCALE[usize::from(*code)]).collect();
         result.times.stage_ms = decode_delays(stage_codes);
         let publication_count = codes.len() / result.summary.delays.len();
         for (delays, codes) in result.summary.delays.iter_mut().zip(codes.chunks(publication_count.max(1))) {
@@ -144,15 +146,21 @@ impl HostSummary {
         let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
         encoder.write_all(&[FORMAT_LINE, &serde_json::to_vec(self)?[..], b"\n"].concat())?;
         let groups = self.summary.delays.iter().enumerate().map(|(group, delays)| (Some(group), delays));
-        for (group, delays) in [(None, &self.times.stage_ms)].into_iter().chain(groups) {
+        let parts = [(None, &self.times.stage_ms)].into_iter().chain(groups).map(|(group, delays)| {
             let encode_delay = |delay: &f32| match DELAY_SCALE.partition_point(|bound| bound < delay) {
-                code @ (0 | 255) => code as u8,
-                code if group == Some(Group::LinkWait as usize) => (code - 1) as u8,
-                code => code.next_multiple_of(code_step).min(254) as u8,
+                code @ (0 | NEVER_CODE) => code,
+                code if group == Some(Group::LinkWait as usize) => code - 1,
+                code => code.next_multiple_of(code_step).min(NEVER_CODE),
             };
-            // Each part gets its own Huffman codes.
-            encoder.flush()?;
-            encoder.write_all(&delays.iter().map(encode_delay).collect::<Vec<_>>())?;
+            Vec::from_iter(delays.iter().map(encode_delay))
+        });
+        let parts = Vec::from_iter(parts);
+        for shift in [0, 8] {
+            for codes in &parts {
+                // Each part gets its own Huffman codes.
+                encoder.flush()?;
+                encoder.write_all(&Vec::from_iter(codes.iter().map(|code| (code >> shift) as u8)))?;
+            }
         }
         Ok(encoder.finish()?)
     }
@@ -170,6 +178,7 @@ mod tests {
         let mut summary = Summary { delays: std::array::from_fn(|_| vec![0.0; 180_000]), ..Summary::default() };
         summary.delays[Group::Reachable as usize].fill_with(|| rng.random_range(300.0..3000.0));
         summary.delays[Group::Reachable as usize][7] = f32::INFINITY;
+        summary.delays[Group::Reachable as usize][8] = 35_200.0;
         summary.delays[Group::LinkWait as usize][7] = 500.0;
         let original = HostSummary {
             arguments: ScenarioArguments::default(),
@@ -189,7 +198,7 @@ mod tests {
 
         let decoded = HostSummary::read_file(file.path()).unwrap().unwrap().summary;
         for (exact, rounded) in original.summary.delays[0].iter().zip(&decoded.delays[0]) {
-            assert!((*exact..=exact * 1.031).contains(rounded), "{exact} became {rounded}");
+            assert!((*exact..=(exact * 1.031).min(exact + 250.0)).contains(rounded), "{exact} became {rounded}");
         }
         assert_eq!(decoded.delays[0].len(), 180_000);
         assert!((485.0..=500.0).contains(&decoded.get_delay(Group::LinkWait, 7)));
