@@ -23,7 +23,7 @@ static DIRECTORY: LazyLock<MemoryFileSystem> = LazyLock::new(|| {
 fn append_updates(file_system: &MemoryFileSystem, incarnation: u32) {
     let (mut writer, mut flusher, reader, _) =
         nuhaven_store::open(file_system.clone(), Config::new(incarnation.into())).unwrap();
-    let state = CurrentState::open(&reader, MemberId(2), ROSTERS.clone());
+    let state = CurrentState::open(&reader, ROSTERS.clone());
     let (slot, mut prev) =
         (Slot { sender: MemberId(0), seq: Seq::new(1, Seq::MIN_TERM + 2 * incarnation + 1, 0) }, None);
     writer.append(Record::Gap(Gap { first_index: 0, last: Slot { sender: MemberId(1), ..slot }, last_id: None }));

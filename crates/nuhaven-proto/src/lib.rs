@@ -3,6 +3,7 @@
 //! The daemon and the simulator drive the same [`engine::Engine`]. Time, randomness, storage and signature
 //! verification are inputs. The engine only routes between the private components; its documentation lists them.
 
+mod appended_field;
 mod arrival;
 mod broadcast;
 mod carried_updates;

@@ -147,7 +147,7 @@ pub enum StatePacket {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StateRequest {
     /// With the requester's wall clock in Unix microseconds, except in release 0.9.0. No listing omits what is live by it.
-    List(Vec<MissingRange>, #[serde(deserialize_with = "crate::wire::decode_appended_field")] Option<u64>),
+    List(Vec<MissingRange>, #[serde(deserialize_with = "crate::appended_field::decode_appended_field")] Option<u64>),
     Pull(Vec<MessageRef>),
 }
 

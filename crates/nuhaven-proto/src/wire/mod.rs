@@ -18,7 +18,8 @@ pub use shards::{
 };
 pub use steps::{PendingSenders, Step};
 
-pub use crate::carried_updates::CarriedUpdates;
+pub use crate::appended_field::decode_appended_field;
+use crate::carried_updates::CarriedUpdates;
 pub use crate::fence::{FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, SignedRequest};
 pub use crate::receipts::ReceiptPacket;
 use crate::roster::{RosterDigest, RosterPacket};
@@ -129,13 +130,6 @@ impl Packet {
             _ => true,
         }
     }
-}
-
-/// The packet of an earlier release ends before this field.
-pub(crate) fn decode_appended_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
-    input: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 /// A roster version, and a digest of its content.
