@@ -18,8 +18,8 @@ pub use shards::{
 };
 pub use steps::{PendingSenders, Step};
 
-pub use crate::appended_field::decode_appended_field;
-use crate::carried_updates::CarriedUpdates;
+use crate::appended_field::decode_appended_field;
+pub use crate::carried_updates::CarriedUpdates;
 pub use crate::fence::{FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, SignedRequest};
 pub use crate::receipts::ReceiptPacket;
 use crate::roster::{RosterDigest, RosterPacket};
