@@ -113,3 +113,13 @@ fn cpu_overload_of_all_nodes_keeps_totality() {
     let workload = "--nodes 10 --duration 3 --payload-size 4096 --rate 1000";
     run_workload(workload, Options { cpu_share: 0.005, ..Options::default() });
 }
+
+/// The relays pace senders at the roster's budget, whatever the CPUs allow, and these attackers ignore the send window.
+#[test]
+#[should_panic(expected = "known issue X1")]
+fn known_issue_x1_flood_within_the_budget_takes_the_capacity_of_nodes_that_lack_cpu() {
+    let scenario = parse_scenario("--nodes 10 --duration 15 --rate 60 --byzantine 0.2 --behavior flood-quota");
+    let report = Simulation::new(scenario, Options { cpu_share: 0.02, ..Options::default() }).unwrap().finish();
+    let goodput = report.goodput_per_second.unwrap();
+    assert!(goodput >= 0.8 * 60.0, "known issue X1: goodput_per_second is {goodput}");
+}
