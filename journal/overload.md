@@ -61,7 +61,7 @@ The [manual](../docs/protocol.md#flow-control-and-bounds) has the summary.
 
 | Mechanism | Rule |
 |---|---|
-| Admission | A node whose own CPU, disk or link is behind keeps two send windows in its outbox, and accepts more only at the default quota, and none while 32 MiB wait for its disk. Further requests wait for up to 5 s, and then get 429. |
+| Admission | See [the send windows](bug-X1-send-windows.md#exact-rules). A node accepts no update while 32 MiB wait for its disk. Held requests get 429 after 5 s. |
 | Echo window | A node stores a limited number and size of undecided messages per key and roster version: about 1,000 and 17 MiB, and more in smaller rosters and for [hubs](../docs/roster.md#limits). Beyond that it keeps only votes and headers, and pulls after the decision. A carrier counts as two messages. A sender uses half of it, counted from its last stable update. A node with over 65,536 undelivered messages stores five eighths of that number per key. |
 | Lagging messages | Those that are undecided for 5 s share 8,192 to 24,576 vote tallies among their senders: what recent messages leave of 32,768. A chain above its share counts the votes for its first slots only, gets one more slot with each delivery, and queries for the other votes. |
 | Recent messages | They have up to 24,576 tallies and headers. Above that, every chain keeps the same fraction of its own. |
