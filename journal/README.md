@@ -158,7 +158,7 @@ are the reasons for the present design.
 | [control-traffic](control-traffic.md) | Queries and probes under attack |
 | [cpu-overload](cpu-overload.md) | Collapse under a lack of CPU |
 | [pulls-and-catch-up](pulls-and-catch-up.md), [catch-up](catch-up.md), [catch-up-cpu](catch-up-cpu.md), [backlog-fetch](backlog-fetch.md) | Fetching a backlog |
-| [fair-budget](fair-budget.md), [send-window](send-window.md) | Sharing the budget, and senders' backlogs |
+| [fair-budget](fair-budget.md), [send-window](send-window.md), [bug-X1-send-windows](bug-X1-send-windows.md) | Sharing the budget, and senders' backlogs |
 | [relay-load](relay-load.md), [full-uplinks](full-uplinks.md) | Saturated relays and uplinks |
 | [memory-bounds](memory-bounds.md) | Memory that peers can cause |
 | [totality-tail](totality-tail.md) | The slowest deliveries |
