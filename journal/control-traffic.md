@@ -50,6 +50,18 @@ One run each, with seed 1 unless stated. The steps were measured cumulatively.
 
 Among 40 nodes, equivocators caused 33.5 queries before and none after. Probes and frame requests beside silent members fell from 15.9 to 9.8 after 16 s.
 
+## At a low rate
+
+`simulate --nodes 100 --full-quorums --duration 60 --network wan --byzantine 0.2 --behavior drop-all --seed 5`, one run each. "Before" is 67b73a1f, so other changes lie between the two.
+
+| Updates per second | Probes before, after | Frame requests before, after |
+|---|---|---|
+| 0.05 | 54.5, 48.1 | 11.9, 6.8 |
+| 0.5 | 43.8, 34.1 | 12.6, 7.0 |
+| 2 | 23.3, 13.1 | 14.3, 8.6 |
+
+An idle voter sends half a probe per second and member of its sample, which agrees with the calculated 260 at 3,000 members. Frames replace most of them from about two updates per second.
+
 ## What failed
 
 - **The equivocators were the wrong guess.** They dominate at 210 nodes. At 1,200, chains that advance slowly do (`withhold-partial`, `-select`, `-commit`), and the bound alone only gave them more of the limit.
