@@ -7,6 +7,7 @@ mod byzantine;
 mod catch_up;
 mod control_traffic;
 mod faults;
+mod floods;
 mod following;
 mod forgotten_echoes;
 mod freshness;

@@ -140,23 +140,23 @@ impl Engine {
     }
 
     /// Returns how many voters have sent their whole state: of the committee in any stream, and of the sample with
-    /// their votes, none of them dropped. The last value says whether a responsive member of the sample has not.
-    fn count_answers(&self) -> (u16, u16, bool) {
+    /// nothing dropped, and with their votes if `needs_votes`. The last value says whether a responsive member of the
+    /// sample has not.
+    fn count_answers(&self, needs_votes: bool) -> (u16, u16, bool) {
         let (mut committee_count, mut sample_count, mut has_stragglers) = (0, 0, false);
         for &voter in self.broadcast.samples().voters() {
             let has_state = voter.member == self.member_id || self.subscriptions.get_progress(voter).0;
             committee_count += u16::from(has_state && voter.is_in_committee);
-            let has_votes = self.has_all_votes(voter);
-            sample_count += u16::from(has_votes);
-            has_stragglers |= !has_votes && self.liveness.has_answered(self.now.monotonic, voter.member);
+            let is_complete = self.has_complete_answer(voter, needs_votes);
+            sample_count += u16::from(is_complete);
+            has_stragglers |= !is_complete && self.liveness.has_answered(self.now.monotonic, voter.member);
         }
         (committee_count, sample_count, has_stragglers)
     }
 
-    fn has_all_votes(&self, voter: Voter) -> bool {
+    fn has_complete_answer(&self, voter: Voter, needs_votes: bool) -> bool {
         let (has_state, has_votes) = self.subscriptions.get_progress(voter);
-        // An observer has cast no vote that it could have forgotten.
-        let is_complete = if self.following.is_observer { has_state } else { has_votes };
+        let is_complete = if needs_votes { has_votes } else { has_state };
         // Only a probe reply shows that the member is on this node's branch of the roster.
         let has_answered = voter.member == self.member_id || (is_complete && self.liveness.has_replied(voter.member));
         has_answered && !self.binder.has_dropped_commits(voter)
@@ -202,6 +202,15 @@ impl Engine {
         self.liveness.median_round_trip_time() + self.limits.hop_delay.get_margin(Hops::RoundTrip)
     }
 
+    /// Returns whether this process has just started, and does not know its backlog yet. Most of the committee answers
+    /// unless most of the network is down, and then this node's votes are needed.
+    pub(super) fn awaits_committee(&self) -> bool {
+        let timeout = 2 * self.limits.stall_timeout + 4 * self.liveness.median_round_trip_time();
+        self.recovery.is_some()
+            && self.now.monotonic < self.timers.ready_at + timeout
+            && 3 * self.count_answers(false).0 <= 2 * self.broadcast.samples().committee().sample_size
+    }
+
     pub(super) fn update_mode(&mut self, frame_delay: Duration) {
         let (now, was_following) = (self.now.monotonic, self.following.is_following());
         // Following would not shorten the wait for pruned history.
@@ -214,19 +223,15 @@ impl Engine {
             self.counters.pushed_messages + self.counters.pulled_messages,
         );
         let progress = Progress { pushed_count: self.counters.pushed_messages, reported_count, delivered_count };
-        // Most of the committee answers unless most of the network is down, and then this node's votes are needed.
-        let may_vote = self.recovery.is_none()
-            || !was_following
-            || now >= self.timers.ready_at + 2 * self.limits.stall_timeout + 4 * self.liveness.median_round_trip_time()
-            || 3 * self.count_answers().0 > 2 * self.broadcast.samples().committee().sample_size;
+        let may_vote = !was_following || !self.awaits_committee();
         self.following.update(
             now,
             progress,
             self.limits.stall_timeout + self.liveness.median_round_trip_time(),
             may_vote,
         );
-        self.subscriptions.needs_whole_sample =
-            self.following.is_observer && self.recovery.as_ref().is_some_and(Recovery::awaits_quorum);
+        let awaits_sample = if self.following.is_observer { Recovery::awaits_quorum } else { Recovery::awaits_reports };
+        self.subscriptions.needs_whole_sample = self.recovery.as_ref().is_some_and(awaits_sample);
         if was_following != self.following.is_following() {
             self.subscriptions.set_kind(if was_following { StreamKind::Votes } else { StreamKind::Reports });
             for voter in self.broadcast.samples().voters().to_vec() {
@@ -250,12 +255,21 @@ impl Engine {
             return self.broadcast.set_unrecovered_senders(senders);
         }
         self.load_voted_own_messages();
-        let (now, (_, answer_count, has_stragglers)) = (self.now.monotonic, self.count_answers());
+        // An observer has cast no vote that it could have forgotten.
+        let (now, (_, answer_count, has_stragglers)) =
+            (self.now.monotonic, self.count_answers(!self.following.is_observer));
         let (Some(mut recovery), broadcast) = (self.recovery.take(), &self.broadcast) else { return };
         let is_pending = |target| is_delivery_awaited(broadcast, &self.queries, self.member_id, target);
-        let has_quorum = answer_count >= broadcast.samples().current().thresholds.commit_threshold;
+        let quorum_size = broadcast.samples().current().thresholds.commit_threshold;
+        if self.requester.has_backlog(now) && self.publisher.is_fence_awaited() {
+            recovery.request_reports();
+        }
+        if recovery.awaits_reports() {
+            let (_, report_count, has_stragglers) = self.count_answers(false);
+            recovery.record_reports(now, report_count >= quorum_size, has_stragglers);
+        }
         let list_targets = || broadcast.list_delivered_elsewhere().collect();
-        recovery.update_targets(now, has_quorum, has_stragglers, list_targets, is_pending);
+        recovery.update_targets(now, answer_count >= quorum_size, has_stragglers, list_targets, is_pending);
         let awaiting = self.find_chains_awaiting_pruned();
         if recovery.needs_voting_round(&awaiting) && self.poll_hints(&mut recovery, HintRound::Voting) {
             self.broadcast.mark_all_changed();

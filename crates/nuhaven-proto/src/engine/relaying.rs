@@ -153,12 +153,18 @@ impl Engine {
     pub(super) fn maintain_relay(&mut self) {
         let now = self.now.monotonic;
         let repair_delay = self.get_response_time() + 2 * self.limits.batch_interval;
-        self.relay.is_behind = self.following.is_following() && self.following.start_count > 0;
+        self.relay.is_behind &= self.following.is_following();
+        self.relay.is_behind |= self.following.is_short_of_resources(self.durability.get_sync_delay(now));
         let sample = self.broadcast.samples().current().members();
         self.relay.adapt_to_network(repair_delay, sample, |member| self.liveness.is_responsive(now, member));
         self.relay.set_hop_delay(self.limits.hop_delay);
         // While pulls are the bottleneck, shards would take their link and CPU, and a pulled message costs less of both.
-        let has_backlog = self.requester.has_backlog(now) || self.broadcast.is_full_of_later_messages();
+        // A process that has just started expects a backlog. A shorter wait would sustain the pause, since the pulls of new
+        // messages come in bursts.
+        let min_wait_start = now.saturating_sub(self.limits.stall_timeout / 2);
+        let has_backlog = self.requester.has_backlog(min_wait_start)
+            || self.broadcast.is_full_of_later_messages()
+            || self.awaits_committee();
         let needs_pushes = self.following.is_short_of_cpu() && !self.broadcast.is_full_of_later_messages();
         let request = match self.following.is_following() {
             true if needs_pushes || has_backlog => self.relay.poll_pause(now, needs_pushes),
@@ -169,5 +175,7 @@ impl Engine {
         if let Some(packet) = request {
             self.relay.sources().to_vec().into_iter().for_each(|source| self.send_packet(source, &packet));
         }
+        self.responder.set_partner_rates(now, self.relay.list_pull_rates(now));
+        self.requester.partners = self.relay.list_paused_sources(now).to_vec();
     }
 }

@@ -9,6 +9,9 @@
 //! The rank is what a sender has lately sent above its reserved rate, plus what it has queued, over its credit. The lowest
 //! rank goes first. The burst and the uplink's queue are open to a sender in proportion to what it has left of its credit,
 //! because the others would wait at every hop if the heaviest sender could keep them exhausted.
+//!
+//! A sender that returns from an outage has more than its credit to send. While the reserved rate that it has left unused
+//! covers that backlog, its rank is at most [`BACKLOG_RANK`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,8 +24,11 @@ use crate::types::{MemberId, Slot};
 /// A credit is four maximal messages, and this time of the reserved rate.
 const BASE_CREDIT: f64 = 4.0 * MAX_MESSAGE_SIZE as f64;
 const CREDIT_SECONDS: f64 = 4.0;
-/// Usage above the reserved rate is forgotten with this time constant, so a sender recovers from any borrowing.
+/// Usage above the reserved rate is forgotten with this time constant, so a sender recovers from any borrowing. An unused
+/// reserved rate accumulates for this time.
 const USAGE_SECONDS: f64 = 10.0;
+/// It precedes all borrowers. It follows most senders within their credit, because a flood also starts after an idle time.
+const BACKLOG_RANK: f64 = 0.75;
 /// The budget leaves slack on the link. Senders within their credit may use this much, so that a flood within its own
 /// reservation does not stop one that is slightly above its rate.
 const CREDIT_SHARE: f64 = 1.1;
@@ -77,14 +83,25 @@ struct SenderQueue<T> {
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
+    /// The cost above the reserved rate.
     excess_cost: f64,
+    /// As `excess_cost`, but negative after a time below the reserved rate.
+    net_cost: f64,
     updated_at_seconds: f64,
 }
 
 impl Usage {
-    fn get_excess_cost(&self, now: Duration, weight: f64) -> f64 {
+    fn advance_time(self, now: Duration, weight: f64) -> Self {
         let seconds = now.as_secs_f64() - self.updated_at_seconds;
-        ((self.excess_cost - weight * seconds) / (1.0 + seconds / USAGE_SECONDS)).max(0.0)
+        let drain_cost = |cost: f64, min_cost: f64| {
+            let cost = cost - weight * seconds;
+            if cost > 0.0 { cost / (1.0 + seconds / USAGE_SECONDS) } else { cost.max(min_cost) }
+        };
+        Self {
+            excess_cost: drain_cost(self.excess_cost, 0.0),
+            net_cost: drain_cost(self.net_cost, -weight * USAGE_SECONDS),
+            updated_at_seconds: now.as_secs_f64(),
+        }
     }
 }
 
@@ -124,9 +141,11 @@ impl<T> FairQueue<T> {
 
     /// Returns the rank that the sender would have with `share` queued too.
     pub fn get_rank(&self, now: Duration, Share { slot, cost, weight, role_weight }: Share) -> f64 {
-        let queued_cost = self.get_queued_cost(slot.sender);
-        (self.usages[slot.sender].get_excess_cost(now, weight) + queued_cost + cost)
-            / (BASE_CREDIT * role_weight + weight * CREDIT_SECONDS)
+        let (usage, queued_cost) =
+            (self.usages[slot.sender].advance_time(now, weight), self.get_queued_cost(slot.sender));
+        let to_rank =
+            |used_cost: f64| (used_cost + queued_cost + cost) / (BASE_CREDIT * role_weight + weight * CREDIT_SECONDS);
+        to_rank(usage.excess_cost).min(to_rank(usage.net_cost).max(BACKLOG_RANK))
     }
 
     /// Returns whether the budget has room for a sender with `rank`.
@@ -143,8 +162,9 @@ impl<T> FairQueue<T> {
     }
 
     pub fn charge_share(&mut self, now: Duration, Share { slot, cost, weight, .. }: Share) {
-        let excess_cost = self.usages[slot.sender].get_excess_cost(now, weight) + cost;
-        self.usages[slot.sender] = Usage { excess_cost, updated_at_seconds: now.as_secs_f64() };
+        let usage = self.usages[slot.sender].advance_time(now, weight);
+        self.usages[slot.sender] =
+            Usage { excess_cost: usage.excess_cost + cost, net_cost: usage.net_cost + cost, ..usage };
         for (bucket, share) in self.buckets.iter_mut().zip([CREDIT_SHARE, IDLE_SHARE]) {
             bucket.drain(now, self.budget_rate * share);
             bucket.add(cost, self.budget_rate * BURST_SECONDS + cost);
@@ -289,6 +309,16 @@ mod tests {
     #[test]
     fn full_uplink_leaves_only_the_reserved_rates() {
         assert_eq!(measure_rates([(8e6, 5e6), (30e6, 2e6)], 1.1), [50, 20]);
+    }
+
+    #[test]
+    fn backlog_of_an_unused_reserved_rate_precedes_borrowers_and_follows_senders_with_credit() {
+        let (mut queue, now) = (FairQueue::<u16>::new(BUDGET_RATE), Duration::from_secs(20));
+        let steady_share = create_share(1, 1e6, 1e6);
+        (0..=20).for_each(|second| queue.charge_share(Duration::from_secs(second), steady_share));
+        let ranks = [(0, 9e6), (0, 20e6), (1, 9e6), (0, 1e6)]
+            .map(|(sender, cost)| queue.get_rank(now, create_share(sender, cost, 1e6)));
+        assert!(ranks[0] == BACKLOG_RANK && ranks[1] > 2.0 && ranks[2] > 2.0 && ranks[3] < 0.25, "ranks {ranks:?}");
     }
 
     #[test]

@@ -83,7 +83,7 @@ impl Publisher {
         if let Phase::Starting { start_at } = &mut self.phase {
             let max_delay = MAX_START_DELAY.min(START_DELAY_PER_MEMBER * context.limits.member_count as u32);
             let is_due = now >= *start_at.get_or_insert_with(|| now + max_delay.mul_f64(context.rng.random()));
-            if !is_due && !self.is_fence_requested && self.outbox.iter().next().is_none() {
+            if !is_due && !self.is_fence_awaited() {
                 return;
             }
             self.start_draining(context);
@@ -118,6 +118,11 @@ impl Publisher {
         }
         self.check_stall(context);
         self.update_history_state(context.recorded);
+    }
+
+    /// Returns whether a client or an update in the outbox waits for the first fence of this process.
+    pub fn is_fence_awaited(&self) -> bool {
+        self.is_fence_requested || self.outbox.iter().next().is_some()
     }
 
     /// The slots of an old roster version get no more echoes, so their updates need carriers.

@@ -4,6 +4,8 @@ use crate::wire::MAX_STRIPE_COUNT;
 
 /// The weight of one unit. At peak, a source that stops is noticed within a quarter of a second.
 const GAIN: f32 = 1.0 / 512.0;
+/// A source with this share has full standing. A hub relays little more, because its own offers fill its uplink.
+const FULL_STANDING_SHARE: f32 = 0.2;
 
 pub struct Contributions {
     shares: [f32; MAX_STRIPE_COUNT],
@@ -21,6 +23,11 @@ impl Contributions {
     /// The stripes whose source has sent at least half of its shards.
     pub fn live_mask(&self) -> u32 {
         self.live_mask
+    }
+
+    /// Returns the claim of the source of `stripe` on this node's uplink: 0 if it relays nothing, and at most 1.
+    pub fn get_standing(&self, stripe: usize) -> f64 {
+        f64::from((self.shares[stripe] - GAIN) / FULL_STANDING_SHARE).clamp(0.0, 1.0)
     }
 
     pub fn live_count(&self) -> usize {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::contributions::Contributions;
 use super::pause::Pause;
 use super::topology::Topology;
 use crate::config::Limits;
@@ -15,12 +16,14 @@ use crate::wire::{MAX_DATA_SHARD_COUNT, MAX_STRIPE_COUNT, ShardEntry, ShardPacke
 
 /// The uplink is *idle* with a backlog of two batches, and *full* with this much more.
 const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(80);
+/// A recipient is skipped while the uplink's load exceeds this, times its standing.
+const MAX_SHARD_LOAD: f64 = 1.5;
 /// A recipient is skipped while the transport holds this time of a stripe's share of the budget for it.
 const RECIPIENT_QUEUE_SECONDS: f64 = 0.8;
 /// A partner may send this multiple of the budget, as the cost of the units of its shards and requests: one shard per
 /// round, and a request for each after the first.
 const INTAKE_FACTOR: f64 = 5.0;
-/// A recipient gets at most this multiple of its shards at the budget as pushes, since senders can choose which are large.
+/// A recipient gets at most this multiple of its shards at the budget as pushes or pulls, since senders can choose which are large.
 const PUSH_FACTOR: f64 = 2.0;
 
 struct Recipient {
@@ -31,6 +34,12 @@ struct Recipient {
     /// The whole messages for it, during its pause.
     pushes: Vec<Bytes>,
     push_bucket: Bucket,
+}
+
+impl Recipient {
+    fn get_standing(&self, contributions: &Contributions) -> f64 {
+        self.source_stripe.map_or(1.0, |stripe| contributions.get_standing(stripe))
+    }
 }
 
 /// The measure of the uplink's backlog for all decisions of the relay.
@@ -117,6 +126,19 @@ impl Partners {
         }
     }
 
+    /// Lists the recipients that pull instead of getting shards or pushes, each with the bytes per second that this entitles it to.
+    pub fn list_pull_rates(
+        &self,
+        now: Duration,
+        limits: &Limits,
+        contributions: &Contributions,
+    ) -> BTreeMap<MemberId, f64> {
+        let rate = self.get_stripe_rate(limits) * PUSH_FACTOR;
+        let paused = self.recipients.iter().filter(|other| other.pause.is_active(now) && !other.pause.has_pushes(now));
+        let rates = paused.map(|recipient| (recipient.member, rate * recipient.get_standing(contributions)));
+        rates.filter(|&(_, rate)| rate > 0.0).collect()
+    }
+
     /// Returns the bytes per second of one stripe's shards at the budget.
     fn get_stripe_rate(&self, limits: &Limits) -> f64 {
         limits.budget_rate * MAX_STRIPE_COUNT as f64 / (self.sources.len() * usize::from(MAX_DATA_SHARD_COUNT)) as f64
@@ -138,12 +160,12 @@ impl Partners {
         packets.push_entry(self.roster_version, ShardEntry { key, round, shard: None });
     }
 
-    /// Sends the pushed entries. The recipients outside `live_mask` have not relayed to this node, and get only an idle uplink.
+    /// Sends the pushed entries. A recipient without standing gets only an idle uplink.
     pub fn send_packets(
         &mut self,
         now: Duration,
         limits: &Limits,
-        live_mask: u32,
+        contributions: &Contributions,
         queues: &dyn SendQueues,
         transmits: &mut Vec<Transmit>,
     ) {
@@ -161,28 +183,26 @@ impl Partners {
         // A full uplink must not always skip the same recipients.
         let first_count = self.recipients.len().min(1);
         self.recipients.rotate_left(first_count);
-        for (is_live, max_load) in [(true, 1.5), (false, 0.0)] {
-            let is_selected =
-                |stripe: Option<usize>| is_live == stripe.is_none_or(|stripe| live_mask >> stripe & 1 == 1);
-            for recipient in self.recipients.iter_mut().filter(|recipient| is_selected(recipient.source_stripe)) {
-                let (peer, pause, pushes) = (recipient.member, recipient.pause, std::mem::take(&mut recipient.pushes));
-                // Pushes take the place of repairs, so a recipient can still at most triple what it gets.
-                let responses =
-                    self.responses.remove(&peer).filter(|_| !pause.is_active(now) && !pause.has_pushes(now));
-                let shards = if pause.is_active(now) { &[] } else { &shards[..] };
-                if shards.is_empty() && responses.is_none() && pushes.is_empty() {
-                    continue;
-                }
-                if uplink.get_load() > max_load || queues.get_queued_bytes(peer) >= max_queued_bytes {
-                    self.skipped_count += 1;
-                    continue;
-                }
-                let packets = responses.into_iter().flat_map(ShardPackets::into_packets).chain(shards.iter().cloned());
-                let packets = packets.map(|bytes| (Class::Shard, bytes));
-                for (class, bytes) in packets.chain(pushes.into_iter().map(|bytes| (Class::Push, bytes))) {
-                    uplink.backlog += bytes.len();
-                    transmits.push(Transmit { peer, class, bytes });
-                }
+        let mut recipients =
+            Vec::from_iter(self.recipients.iter_mut().map(|other| (other.get_standing(contributions), other)));
+        recipients.sort_by(|first, second| second.0.total_cmp(&first.0));
+        for (standing, recipient) in recipients {
+            let (peer, pause, pushes) = (recipient.member, recipient.pause, std::mem::take(&mut recipient.pushes));
+            // Pushes take the place of repairs, so a recipient can still at most triple what it gets.
+            let responses = self.responses.remove(&peer).filter(|_| !pause.is_active(now) && !pause.has_pushes(now));
+            let shards = if pause.is_active(now) { &[] } else { &shards[..] };
+            if shards.is_empty() && responses.is_none() && pushes.is_empty() {
+                continue;
+            }
+            if uplink.get_load() > standing * MAX_SHARD_LOAD || queues.get_queued_bytes(peer) >= max_queued_bytes {
+                self.skipped_count += 1;
+                continue;
+            }
+            let packets = responses.into_iter().flat_map(ShardPackets::into_packets).chain(shards.iter().cloned());
+            let packets = packets.map(|bytes| (Class::Shard, bytes));
+            for (class, bytes) in packets.chain(pushes.into_iter().map(|bytes| (Class::Push, bytes))) {
+                uplink.backlog += bytes.len();
+                transmits.push(Transmit { peer, class, bytes });
             }
         }
     }
@@ -194,6 +214,43 @@ mod tests {
     use crate::test_support::{create_limits, create_messages, create_roster};
     use crate::types::EmptyQueues;
 
+    /// Stripe 1 relays nothing, stripe 2 a tenth of its shards, and stripe 3 a quarter.
+    fn create_contributions() -> Contributions {
+        let mut contributions = Contributions::new(32, 0);
+        for index in 0..10_000 {
+            contributions.record_unit(!0b1110 | u32::from(index % 10 == 0) << 2 | u32::from(index % 4 == 0) << 3);
+        }
+        contributions
+    }
+
+    #[test]
+    fn rising_uplink_load_skips_the_recipients_that_relay_least_first() {
+        let (topology, limits) = (Topology::new(&create_roster(32)), create_limits(32));
+        let list_served_stripes = |load: f64| {
+            let Uplink { idle_backlog, queue_size, .. } = Uplink::new(&limits, 0);
+            let bytes = Bytes::from(vec![0; (idle_backlog as f64 + load * queue_size as f64) as usize]);
+            let mut transmits = vec![Transmit { peer: topology.members()[0], class: Class::Pull, bytes }];
+            let mut partners = Partners::new(topology.members()[0], 1, &topology);
+            partners.push_request(5, UnitKey::default(), 1);
+            partners.shards = partners.requests.pop_first().unwrap().1;
+            partners.send_packets(Duration::ZERO, &limits, &create_contributions(), &EmptyQueues, &mut transmits);
+            Vec::from_iter((1..=4).filter(|&stripe| transmits.iter().any(|sent| sent.peer == partners.sources[stripe])))
+        };
+        let expected = [vec![1, 2, 3, 4], vec![2, 3, 4], vec![3, 4], vec![]];
+        assert_eq!([-0.1, 0.5, 1.2, 1.6].map(list_served_stripes), expected);
+    }
+
+    #[test]
+    fn only_a_paused_partner_that_relays_and_gets_no_pushes_has_a_pull_rate() {
+        let (topology, limits) = (Topology::new(&create_roster(32)), create_limits(32));
+        let mut partners = Partners::new(topology.members()[0], 1, &topology);
+        for (stripe, stripe_mask) in [(1, 0), (3, 0), (4, u32::MAX)] {
+            *partners.get_pause(partners.sources[stripe]).unwrap() = Pause::new(Duration::ZERO, stripe_mask);
+        }
+        let expected = BTreeMap::from([(partners.sources[3], PUSH_FACTOR * partners.get_stripe_rate(&limits))]);
+        assert_eq!(partners.list_pull_rates(Duration::ZERO, &limits, &create_contributions()), expected);
+    }
+
     #[test]
     fn pushes_to_one_recipient_are_limited_to_twice_its_shards() {
         let (topology, limits) = (Topology::new(&create_roster(32)), create_limits(32));
@@ -202,7 +259,7 @@ mod tests {
         let (message, mut transmits) = (create_messages(1, &[60_000]).remove(0), Vec::new());
         for now in (0..1000).map(Duration::from_millis) {
             partners.push_message(now, &limits, 0, &message);
-            partners.send_packets(now, &limits, u32::MAX, &EmptyQueues, &mut transmits);
+            partners.send_packets(now, &limits, &Contributions::new(32, 0), &EmptyQueues, &mut transmits);
         }
         assert!(transmits.iter().all(|transmit| (transmit.peer, transmit.class) == (MemberId(1), Class::Push)));
         // One second at that rate, and a burst of half a second.

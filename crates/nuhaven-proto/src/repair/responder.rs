@@ -1,4 +1,7 @@
 //! Serves pulls. The peer that has lately been served least for its role's weight goes first, within what the uplink has left.
+//!
+//! A partner that has paused its shards is served from their share of the uplink instead. Otherwise it would share the rate
+//! of pulls equally with hostile members that pull everything, and get less than the network's traffic.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -73,6 +76,8 @@ struct Peer {
     /// Cost that is added at its next turn.
     deferred_cost: u64,
     reserved_bucket: Bucket,
+    /// It drains only while the peer has a rate in [`Responder::partner_rates`].
+    partner_bucket: Bucket,
 }
 
 impl Peer {
@@ -94,6 +99,9 @@ pub struct Responder {
     read_counts: [usize; 2],
     bucket: Bucket,
     reserved_bucket: Bucket,
+    /// See [`Self::set_partner_rates`].
+    partner_rates: BTreeMap<MemberId, f64>,
+    polled_at: Duration,
     /// Slots to report as unavailable.
     pub unavailable: BTreeMap<MemberId, Vec<Slot>>,
     /// Slots to report as beyond the byte limit.
@@ -165,13 +173,27 @@ impl Responder {
     pub fn handle_budget_change(&mut self) {
         (self.bucket, self.reserved_bucket) = Default::default();
         for peer in self.peers.values_mut() {
-            (peer.rank, peer.deferred_cost, peer.reserved_bucket) = Default::default();
+            (peer.rank, peer.deferred_cost, peer.reserved_bucket, peer.partner_bucket) = Default::default();
         }
         self.order = self.order.iter().map(|&(_, member)| (Rank::default(), member)).collect();
     }
 
     pub fn refuse_pull(&mut self, member: MemberId, slot: Slot) {
         self.unavailable.entry(member).or_default().push(slot);
+    }
+
+    /// Sets the cost per second that each paused partner may pull outside the order and the limits of all other pulls.
+    pub fn set_partner_rates(&mut self, now: Duration, rates: BTreeMap<MemberId, f64>) {
+        for &member in self.partner_rates.keys().chain(rates.keys()) {
+            self.peers[member].partner_bucket.drain(now, self.partner_rates.get(&member).copied().unwrap_or(0.0));
+        }
+        (self.partner_rates, self.polled_at) = (rates, now);
+    }
+
+    /// Charges `cost` unless `member` has no partner's rate, or has used it up.
+    fn try_charge_partner(&mut self, member: MemberId, cost: f64) -> bool {
+        let rate = self.partner_rates.get(&member).map(|&per_second| Rate::new(per_second, per_second / 2.0));
+        rate.is_some_and(|rate| self.peers[member].partner_bucket.try_take(self.polled_at, rate, cost))
     }
 
     pub fn poll_responses(
@@ -189,55 +211,90 @@ impl Responder {
         let (reserved_rate, max_idle_backlog) =
             (get_reserved_rate(limits), limits.get_uplink_bytes(3 * limits.batch_interval / 2));
         let peer_rate = Rate::new(reserved_rate.per_second * PEER_RESERVED_SHARE, reserved_rate.burst);
-        while backlog < limits.get_uplink_bytes(MAX_UPLINK_BACKLOG)
+        let max_backlog = limits.get_uplink_bytes(MAX_UPLINK_BACKLOG);
+        self.polled_at = now;
+        for member in Vec::from_iter(self.partner_rates.keys().copied()) {
+            while backlog < max_backlog
+                && !self.peers[member].lookups.is_empty()
+                && self.try_charge_partner(member, 0.0)
+            {
+                self.remove_from_orders(member);
+                let Some(byte_count) = self.serve_peer(limits, member, true, queues, storage, transmits) else {
+                    self.insert_into_orders(member);
+                    break;
+                };
+                backlog += byte_count;
+            }
+        }
+        while backlog < max_backlog
             && (backlog <= max_idle_backlog || self.reserved_bucket.try_take(now, reserved_rate, 0.0))
             && self.bucket.try_take(now, rate, 0.0)
             && let Some(member) = self.pop_next_peer(now)
         {
-            let peer = &mut self.peers[member];
-            while peer.lookups.pop_front_if(|(expires_at, ..)| *expires_at <= now).is_some() {
-                self.expired_count += 1;
-            }
-            if peer.remaining_bytes == 0 {
-                let slots = peer.lookups.drain(..).filter_map(|(_, lookup, _)| get_slot(lookup));
-                self.deferred.entry(member).or_default().extend(slots);
-            }
-            let Some(&(_, lookup, extent)) = peer.lookups.front() else {
-                peer.lookups.shrink_to_fit();
-                continue;
-            };
-            let result = storage.try_look_up(lookup);
-            let role_read_count = &mut self.read_counts[peer.role as usize];
-            let may_read = peer.read_count < MAX_READS_PER_PEER
-                && match peer.role {
-                    Role::Voter => peer.read_count == 0 || *role_read_count < MAX_READS,
-                    Role::Observer => *role_read_count < MAX_OBSERVER_READS,
-                };
-            let has_turn = peer.reserved_bucket.try_take(now, peer_rate, 0.0) || backlog <= max_idle_backlog;
-            if !has_turn || queues.get_queued_bytes(member) >= MAX_PEER_BACKLOG || (result.is_err() && !may_read) {
-                blocked.push(member);
-                continue;
-            }
-            // A peer repeats its pull while a slow link blocks it here. One response answers all copies.
-            peer.lookups.retain(|&(_, other_lookup, other_extent)| (other_lookup, other_extent) != (lookup, extent));
-            let owner = LookupOwner { purpose: Purpose::Pull, member, number: extent as u64 };
-            if let Ok(found) = result {
-                backlog += self.send_result(limits, owner, lookup, found, transmits);
-            } else {
-                storage.start_lookups(owner, &[lookup]);
-                (peer.read_count, *role_read_count) = (peer.read_count + 1, *role_read_count + 1);
-                peer.deferred_cost += READ_COST;
-            }
-            let peer = &mut self.peers[member];
-            let cost = (std::mem::take(&mut peer.deferred_cost) + 1) as f64;
-            peer.rank.add_cost(now, (cost / limits.role_weights.get_relative_weight(peer.role)) as u64);
-            peer.start_wait(now, limits);
-            self.is_overdue_turn ^= true;
-            if !peer.lookups.is_empty() {
-                self.insert_into_orders(member);
+            let has_turn =
+                self.peers[member].reserved_bucket.try_take(now, peer_rate, 0.0) || backlog <= max_idle_backlog;
+            match self.serve_peer(limits, member, has_turn, queues, storage, transmits) {
+                Some(byte_count) => backlog += byte_count,
+                None => blocked.push(member),
             }
         }
         blocked.into_iter().for_each(|member| self.insert_into_orders(member));
+    }
+
+    /// Serves the first lookup of `member`, which is not in the orders. Returns the bytes sent, or `None` if the peer is
+    /// blocked, and then leaves it out of the orders.
+    fn serve_peer(
+        &mut self,
+        limits: &Limits,
+        member: MemberId,
+        has_turn: bool,
+        queues: &dyn SendQueues,
+        storage: &mut dyn Storage,
+        transmits: &mut Vec<Transmit>,
+    ) -> Option<usize> {
+        let now = self.polled_at;
+        let peer = &mut self.peers[member];
+        while peer.lookups.pop_front_if(|(expires_at, ..)| *expires_at <= now).is_some() {
+            self.expired_count += 1;
+        }
+        if peer.remaining_bytes == 0 {
+            let slots = peer.lookups.drain(..).filter_map(|(_, lookup, _)| get_slot(lookup));
+            self.deferred.entry(member).or_default().extend(slots);
+        }
+        let Some(&(_, lookup, extent)) = peer.lookups.front() else {
+            peer.lookups.shrink_to_fit();
+            return Some(0);
+        };
+        let result = storage.try_look_up(lookup);
+        let role_read_count = &mut self.read_counts[peer.role as usize];
+        let may_read = peer.read_count < MAX_READS_PER_PEER
+            && match peer.role {
+                Role::Voter => peer.read_count == 0 || *role_read_count < MAX_READS,
+                Role::Observer => *role_read_count < MAX_OBSERVER_READS,
+            };
+        if !has_turn || queues.get_queued_bytes(member) >= MAX_PEER_BACKLOG || (result.is_err() && !may_read) {
+            return None;
+        }
+        // A peer repeats its pull while a slow link blocks it here. One response answers all copies.
+        peer.lookups.retain(|&(_, other_lookup, other_extent)| (other_lookup, other_extent) != (lookup, extent));
+        let owner = LookupOwner { purpose: Purpose::Pull, member, number: extent as u64 };
+        let mut byte_count = 0;
+        if let Ok(found) = result {
+            byte_count = self.send_result(limits, owner, lookup, found, transmits);
+        } else {
+            storage.start_lookups(owner, &[lookup]);
+            (peer.read_count, *role_read_count) = (peer.read_count + 1, *role_read_count + 1);
+            peer.deferred_cost += READ_COST;
+        }
+        let peer = &mut self.peers[member];
+        let cost = (std::mem::take(&mut peer.deferred_cost) + 1) as f64;
+        peer.rank.add_cost(now, (cost / limits.role_weights.get_relative_weight(peer.role)) as u64);
+        peer.start_wait(now, limits);
+        self.is_overdue_turn ^= true;
+        if !peer.lookups.is_empty() {
+            self.insert_into_orders(member);
+        }
+        Some(byte_count)
     }
 
     pub fn handle_read(
@@ -284,10 +341,12 @@ impl Responder {
             message.bytes().clone()
         };
         self.peers[peer].remaining_bytes = self.peers[peer].remaining_bytes.saturating_sub(bytes.len());
-        self.peers[peer].deferred_cost += cost as u64;
-        self.peers[peer].reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
-        self.bucket.add(cost, f64::INFINITY);
-        self.reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
+        if !self.try_charge_partner(peer, cost) {
+            self.peers[peer].deferred_cost += cost as u64;
+            self.peers[peer].reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
+            self.bucket.add(cost, f64::INFINITY);
+            self.reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
+        }
         transmits.push(Transmit { peer, class: Class::Pull, bytes: bytes.clone() });
         bytes.len()
     }
@@ -339,6 +398,33 @@ mod tests {
     fn catch_up_is_served_within_the_gap_deadline_when_idle_peers_start_to_pull() {
         let waits = [1, 4, 100].map(measure_longest_wait);
         assert!(waits.iter().all(|&wait| wait < GAP_DEADLINE / 2), "the longest waits are {waits:?}");
+    }
+
+    /// 100 members pull all the time. Returns the kB per second that member 1 gets, with a partner's rate of 1 MB/s whenever
+    /// `is_paused` holds for the millisecond.
+    fn measure_partner_rate(is_paused: impl Fn(u64) -> bool) -> usize {
+        let (limits, message) = (create_limits(600), create_messages(0, &[10_000]).remove(0));
+        let (mut responder, mut storage) = (Responder::default(), NullStorage::default());
+        let (lookup, size) = (Lookup::Message(message.header().reference()), message.bytes().len());
+        storage.cached_message = Some(message);
+        let mut transmits = Vec::new();
+        let count_responses = |millis| {
+            let now = Duration::from_millis(millis);
+            responder.set_partner_rates(now, is_paused(millis).then_some((MemberId(1), 1e6)).into_iter().collect());
+            for member in (1..=100).map(MemberId) {
+                responder.start_pull(member, Role::Voter, u32::MAX);
+                responder.queue_lookup(now, &limits, member, lookup, Extent::Message);
+            }
+            responder.poll_responses(now, &limits, &EmptyQueues, &mut storage, &mut transmits);
+            transmits.drain(..).filter(|transmit| transmit.peer == MemberId(1)).count()
+        };
+        (0..20_000).step_by(2).map(count_responses).sum::<usize>() * size / 20_000
+    }
+
+    #[test]
+    fn paused_partner_gets_its_rate_among_members_that_pull_everything_for_as_long_as_it_pauses() {
+        let rates = [0, 100, 1000].map(|paused_millis| measure_partner_rate(|millis| millis % 1000 < paused_millis));
+        assert!(rates[0] < 50 && (100..200).contains(&rates[1]) && (1000..1100).contains(&rates[2]), "rates {rates:?}");
     }
 
     #[test]

@@ -96,6 +96,11 @@ impl Following {
         self.is_following && self.start_count > 0 && self.updated_at < self.short_of_cpu_until
     }
 
+    /// Returns whether this node has fallen behind while running, and its own CPU or disk is the cause.
+    pub fn is_short_of_resources(&self, sync_delay: Duration) -> bool {
+        self.is_short_of_cpu() || (self.is_following && self.start_count > 0 && sync_delay >= CAUGHT_UP_LAG)
+    }
+
     /// Returns whether two long batches in a row are a reason to follow by themselves. An update then precedes the batch that
     /// starts at `now`, because counting its votes and relaying its shards would double this node's lag.
     pub fn is_voter_late(&self, now: Duration) -> bool {

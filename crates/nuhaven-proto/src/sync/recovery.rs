@@ -7,6 +7,8 @@
 //!
 //! If phase 2 waits only for pruned history, the process fetches what single members vote for, and then already votes.
 //! If it waits only for other senders' messages, the process runs phase 3 for its own, and then already fences and signs.
+//! That needs only the quorum's delivery reports. A process with a backlog and an update to send requests those, because it
+//! gets no votes, and so cannot end phase 1, until it has caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,7 +33,9 @@ pub enum HintRound {
 
 #[derive(Default)]
 pub struct Recovery {
-    quorum_at: Option<Duration>,
+    vote_quorum: Quorum,
+    /// `None` until [`Self::request_reports`].
+    report_quorum: Option<Quorum>,
     /// The slots of phase 2. `None` until phase 1 is complete.
     targets: Option<Vec<Slot>>,
     pending_targets: Vec<Slot>,
@@ -45,6 +49,22 @@ pub struct Recovery {
     final_batch: Option<u64>,
     may_vote: bool,
     may_sign: bool,
+}
+
+/// The wait for the answers of a quorum of the sample, and then briefly for those of its other responsive members.
+#[derive(Default)]
+struct Quorum {
+    reached_at: Option<Duration>,
+    is_complete: bool,
+}
+
+impl Quorum {
+    /// Returns `is_complete`.
+    fn record_answers(&mut self, now: Duration, has_quorum: bool, has_stragglers: bool) -> bool {
+        self.is_complete |=
+            has_quorum && (now >= *self.reached_at.get_or_insert(now) + STRAGGLER_TIMEOUT || !has_stragglers);
+        self.is_complete
+    }
 }
 
 #[derive(Default)]
@@ -71,6 +91,19 @@ impl Recovery {
         self.targets.is_none()
     }
 
+    pub fn request_reports(&mut self) {
+        self.report_quorum.get_or_insert_default();
+    }
+
+    /// Returns whether this node needs the delivery reports of its whole sample in order to sign.
+    pub fn awaits_reports(&self) -> bool {
+        self.awaits_quorum() && self.report_quorum.as_ref().is_some_and(|quorum| !quorum.is_complete)
+    }
+
+    pub fn record_reports(&mut self, now: Duration, has_quorum: bool, has_stragglers: bool) {
+        self.report_quorum.iter_mut().for_each(|quorum| _ = quorum.record_answers(now, has_quorum, has_stragglers));
+    }
+
     /// Advances phases 1 and 2. `is_pending` says whether a target must still be waited for.
     pub fn update_targets(
         &mut self,
@@ -80,9 +113,7 @@ impl Recovery {
         list_targets: impl FnOnce() -> Vec<Slot>,
         is_pending: impl Fn(Slot) -> bool,
     ) {
-        if self.targets.is_some()
-            || (has_quorum && (now >= *self.quorum_at.get_or_insert(now) + STRAGGLER_TIMEOUT || !has_stragglers))
-        {
+        if self.vote_quorum.record_answers(now, has_quorum, has_stragglers) {
             let targets = self.targets.get_or_insert_with(list_targets);
             self.pending_targets = targets.iter().copied().filter(|&target| is_pending(target)).collect();
         }
@@ -96,7 +127,8 @@ impl Recovery {
     }
 
     pub fn needs_signing_round(&self) -> bool {
-        !self.may_sign && !self.pending_targets.is_empty()
+        let has_reports = self.report_quorum.as_ref().is_some_and(|quorum| quorum.is_complete);
+        !self.may_sign && (self.has_pending_targets() || (has_reports && self.awaits_quorum()))
     }
 
     /// Phase 4 starts again if a target has become pending.
