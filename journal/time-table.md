@@ -1,6 +1,6 @@
 # Where the time goes
 
-The [last section](#full-size-with-coded-stripes) has the runs of the present design at full size.
+The [last section](#full-size-with-the-delay-estimate-and-send-windows) has the runs of the present design at full size.
 
 **Question.** With 3,000 real processes at 2,000 updates/s under the brief's mix, are the machines busy, is it the tail, or do they wait for each other?
 One machine cannot answer it: 3,000 processes need about 600 cores. The scale model has shallower trees, fewer senders and a sixth of the hosts, so it has less of a tail.
@@ -287,3 +287,48 @@ The fixed computation took 1.9 to 7.0 s, 2.4 s at the median, and left out 31 ho
 The test cannot separate the product from these hosts: a real agency has a core and a link of its own, which only the simulator provides, and only up to 512 nodes at peak.
 
 **Wrong guesses.** That a tenth of the rate would hold under the mix. That a short computation finds the slow hosts: the stolen time moves, and after 61 hosts were left out, others lost as much.
+
+## Full size, with the delay estimate and send windows
+
+**Question and answer** are in [overload-full-size.md](overload-full-size.md). One run per column, of 11d403a2 with the summaries of fa136eda, on 469 of 500 four-core AMD EPYC hosts with AVX-512. A fixed computation took 4.5 to 9.6 s, 7.1 s at the median,
+and left out the slowest 31 before the first run. 69 hosts ran the attackers. The network and the command are [as above](#full-size-with-relay-trees), with `--quiet-senders 10` and 35 to 40 s from the start of the processes to the load. The seed was 611 in the first run, and 612 in the others.
+
+| | Mix, 2,000/s | Mix, 500/s | Mix, 200/s | `silent`, 500/s | Mix, 500/s, defaults |
+|---|---|---|---|---|---|
+| Seconds of load, of drain; vote and batch interval, ms | 60, 10; 300, 50 | 30, 25; 300, 50 | 24, 15; 400, 60 | 24, 12; 300, 50 | 30, 25; 125, 31 |
+| Elapsed; limit, s | Unfinished; 60.3 | 51.5; 30.3 | 34.1; 24.3 | 27.5; 24.3 | Unfinished; 30.3 |
+| Updates at every honest node | 27,426 of 69,086 | **All 15,317** | **All 4,975** | **All 12,308** | 537 of 9,452 |
+| Goodput per second in the seconds 15 to 45; 30 to 60 | 539; 421 | 456; drained | | | 9; |
+| Byzantine deliveries per second, beside those | 85 | 151 | 254 | 0 | 135 |
+| p50, p99 at the last node, s | Never | 6.8, 24.7 | 5.9, 14.4 | 2.3, 5.7 | Never |
+| p99 at the median and the 99th percentile node, s | Never | 24.7, 25.3 | 5.6, 6.3 | 1.8, 3.0 | Never |
+| Longest time from the first node to the last, on one host, s | 20.9 | 8.8 | 7.6 | 2.6 | 35.9 |
+| Late deliveries; other violations, all of totality and liveness | 71,063; 83,269 | 8,721; 0 | 3,833; 0 | **0; 0** | 99,406; 38,860 |
+| Cores and packets/s per node | 0.25; 3,051 | 0.20; 3,100 | 0.18; 3,194 | 0.12; 2,801 | 0.23; 4,552 |
+| Ingress, egress ratio; largest resident size, MB | 3.9, 6.0; 256 | 3.1, 4.9; 215 | 3.2, 4.5; 198 | 1.9, 2.9; 128 | 5.4, 9.0; 217 |
+| **Phases, s: 50% of the nodes, 90%, last** | | | | | |
+| Ready | 8.3, 9.9, 13.3 | 8.1, 11.7, 12.8 | 8.3, 11.7, 15.2 | 8.1, 8.4, 9.0 | 7.8, 11.3, 14.1 |
+| Fence | 13.4, 20.6, 25.5 | 13.7, 20.6, 25.7 | 14.6, 21.3, 27.4 | 13.4, 19.9, 22.3 | 13.1, 20.1, 25.3 |
+| Drain | Never | 21.3, 21.3, 21.5 | 9.9, 9.9, 10.1 | 3.3, 3.3, 3.5 | Never |
+| **Typical update, s: 50%, 90%, last** | | | | | |
+| Payload held, after any wait for the send window | 4.2, 6.2, 17.9 | 1.3, 1.7, 5.4 | 0.8, 1.0, 3.9 | 0.37, 0.46, 1.47 | 3.0, 5.7, never |
+| Ready | 7.0, 8.1, 20.2 | 2.5, 3.1, 6.3 | 1.6, 1.9, 5.0 | 0.81, 0.89, 2.05 | 7.7, 11.4, never |
+| Commit | 8.3, 9.6, 20.7 | 3.4, 4.0, 6.5 | 2.3, 2.5, 5.2 | 1.15, 1.21, 2.17 | 10.2, 12.9, never |
+| Client | 9.1, 9.8, 21.2 | 4.0, 4.4, 7.1 | 2.8, 3.0, 5.7 | 1.42, 1.50, 2.30 | 11.4, 13.7, never |
+| Client, slowest 1% of the updates | Never | 23.8, 24.0, 24.8 | 3.5, 3.9, 14.4 | 1.9, 2.0, 5.8 | Never |
+| **Time of the first 90% / last 10%, %** | | | | | |
+| Engine thread computing | 23 / 20 | 22 / 18 | 19 / 18 | 11 / 14 | 22 / 22 |
+| Engine thread waiting for a CPU | 45 / 53 | 45 / 51 | 32 / 53 | 6 / 24 | 49 / 63 |
+| Engine thread waiting for input | 33 / 27 | 33 / 31 | 50 / 29 | 83 / 62 | 29 / 15 |
+| Disk | 15 / 22 | 15 / 20 | 14 / 19 | 6 / 15 | 10 / 9 |
+| Uplink sending | 37 / 14 | 36 / 12 | 28 / 15 | 22 / 20 | 28 / 15 |
+| Following | 2 / 61 | 0 / 64 | 0 / 46 | 0 / 9 | 1 / 29 |
+| Host: nodes | 39 / 38 | 36 / 35 | 31 / 33 | 19 / 24 | 36 / 35 |
+| Host: tunnels and interrupts | 38 / 40 | 40 / 43 | 41 / 44 | 39 / 40 | 41 / 44 |
+| Host: stolen | 12 / 15 | 12 / 13 | 8 / 15 | 2 / 13 | 15 / 16 |
+| Host: idle | 10 / 7 | 12 / 9 | 20 / 9 | 41 / 23 | 8 / 4 |
+| Updates whose last node had a slower host, %; waited for others | 35; 61 | 13; 81 | 100; 0 | 100; 0 | 80; 20 |
+| **Per node and second** | | | | | |
+| Received packets: votes; control | 1,286; 512 | 1,354; 450 | 1,128; 494 | 1,365; 64 | 2,593; 690 |
+| Queried slots; probes; handshakes | 217; 56; 2.8 | 166; 56; 2.1 | 94; 67; 2.5 | 1; 33; 0.1 | 323; 64; 7.8 |
+| Pull requests; requested shards | 155; 1,799 | 162; 811 | 230; 793 | 0.4; 56 | 207; 831 |
