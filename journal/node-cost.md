@@ -3,8 +3,57 @@
 **Problem.** On shared hosts a node gets a third of a core, and one starved node sets the p99. A voter must need at most 0.75 of
 the CPU time of ddf6299 in `bench-node`, with a goal of 0.5.
 
-**Result.** A voter needs **1.17 times** the CPU of ddf6299 without AVX-512, after 1.24 in release 0.8.0, so **the requirement is missed**.
-[A node that follows](starved-follower.md) needs 0.7 times.
+**Result.** Release 0.9.0 needs **1.17 times** the CPU of ddf6299 without AVX-512, after 1.24 in release 0.8.0, so **the requirement is missed**.
+[A node that follows](starved-follower.md) needs 0.7 times. The next requirement was 0.8 of release 0.9.0 (5ae992d6). A voter now needs about **0.9** of that, so it is **missed** too.
+
+## After release 0.9.0
+
+`nuhaven-harness bench-node --nodes 3000 --duration 14 --seed 7` with the log in memory; plain release builds, each with its own harness; µs per delivery. Four cores of a 32-core AMD EPYC virtual machine
+(family 26, AVX-512) whose other cores were fully loaded. Steal was at most 0.1%, yet the same binary takes 150 to 280 µs there, depending on its neighbors. Runs at the same time differ by about 2%, so **those rows are the result**.
+Every run delivered every message.
+
+| Setting | 5ae992d6 | cea970f4 | Ratio |
+|---|---|---|---|
+| 2,000/s, MTU 1,500, at the same time | 170, 157, 169 | 160, 143, 146 | **0.94, 0.91, 0.86** |
+| The same, alternating; the load on these cores differed between runs | 150, 166, 172 | 134, 143, 131 | 0.89, 0.86, 0.76 |
+| The same, at the same time, both with the harness of 5ae992d6, whose peers keep batches of 20 ms | 156 | 140 | 0.90 |
+| MTU 60,000, at the same time | 138, 149, 167 | 134, 136, 159 | 0.97, 0.91, 0.95 |
+| 500/s, MTU 1,500, at the same time | 346, 342, 378 | 283, 308, 334 | 0.82, 0.90, 0.88 |
+
+### Four batches per vote frame
+
+The default batch interval is a quarter of the default vote interval, and at least 20 ms: 31 ms with a full sample, and unchanged up to a sample of 204. Each batch starts with cold caches, and sends a packet to every partner.
+The socket's headroom went from 8 to 6 read intervals, or a node at peak would read twice per batch. These are single pairs at the same time:
+
+| Change | Before | After | Result |
+|---|---|---|---|
+| 31 ms instead of 20 | 204 | 189 | Kept |
+| With the headroom of 6 too; 134 against 118 wake-ups per second | 203 | 185 | Kept. It adds about 15 ms to the benchmark's p99 of 745; a large network was not measured |
+| Votes counted once per frame instead of twice; two pairs | 175, 177 | 175, 176 | Rejected: it added 26 and 117 ms to the p99 |
+| A first allocation of 512 bytes for a unit's shards | 0.8% of the samples in `realloc` | 0.4% | Rejected: each undecoded unit would be charged twice as much memory |
+
+### What stands in the way
+
+Shares of a voter's samples at 67b73a1f, in percent. At 2,000/s the largest function, `memmove`, has 3.5%, and no line of the project's code has 1%. Most samples follow a load of state per peer, chain or unit.
+
+| Part | 2,000/s, batches of 20 ms | 500/s, batches of 31 ms |
+|---|---|---|
+| Kernel, sending votes; everything else; of both, delivery on loopback | 7.3; 7.9; 5.7 | 13.8; 9.5; 9.0 |
+| Kernel, receiving | 4.4 | 6.4 |
+| Applying frames; counting | 11.9; 4.5 | 9.7; 1.6 |
+| Storing shards; decoding and hashing units; checking offers | 3.9; 4.1; 1.6 | 2.4; 2.4; 1.0 |
+| Signatures | 4.1 | 3.2 |
+| Rules | 4.8 | 2.7 |
+| Disk thread; HTTP thread | 7.8; 3.6 | 5.4; 4.9 |
+| The allocator, over all parts | 5.1 | 3.9 |
+| `StreamTimes::record_frame`, which the proof of being current has added | 0.3 | 0.5 |
+
+**At 500/s a node takes about half of the CPU of 2,000/s**, because 4,096 vote packets per second in each direction are a fixed cost. Only a longer vote interval or a smaller sample reduces that, and both cost latency or safety.
+
+Estimated from the profile, and not built: dropping the second root's copy of an offer before it is hashed (0.7%), decrypting in the receive buffer (under 0.7%, since the copy's cache misses would move to the cipher),
+no scan of all chains in `measure_backlog` (0.4%), and vector code for the steps of frames (2 to 3%). Fat LTO stays in the `dist` profile.
+
+**Wrong guesses.** That counting costs per pass rather than per vote: half as many passes saved 1%. That the heap had lost its huge pages: 96% of it has them. That three benchmarks fit on four cores: their nodes stopped voting.
 
 ## Release 0.9.0
 

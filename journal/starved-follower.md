@@ -3,7 +3,7 @@
 **Problem.** On shared hosts, the nodes with the least CPU set the p99. One with 60% of a voter's CPU must stay within 2 s.
 In release 0.8.0, `bench-node --nodes 3000 --rate 2000 --cpu-limit 0.2` stopped voting, and still ended 18 s or more behind.
 
-**Result.** The node now keeps up with about two thirds of a voter's CPU, so **the requirement is still missed**. It has latencies of 2 to 4.5 s for a few seconds after it loses its CPU, and then as fast as a voter.
+**Result.** [An earlier switch](#the-switch-comes-before-the-batch) has since shortened the first lag, and the requirement is still missed. In release 0.9.0, the node keeps up with about two thirds of a voter's CPU, so **the requirement is still missed**. It has latencies of 2 to 4.5 s for a few seconds after it loses its CPU, and then as fast as a voter.
 At 56% it collapses. These are three runs on an otherwise idle 32-core AMD EPYC machine without AVX-512, each beside ten other settings. A voter took 143 µs per delivery, or 0.29 core. The limit starts after 5 s of 20.
 
 | `--cpu-limit`, share of a voter's CPU | p99, ms | Worst latency in the last 5 s, s | µs per delivery |
@@ -13,6 +13,39 @@ At 56% it collapses. These are three runs on an otherwise idle 32-core AMD EPYC 
 | 0.16, 56% | No result in 64 s, 13,677, 27,708 | –, 12.8, 25.9 | –, 153, 468 |
 
 What remains is the switch: it takes two late batches, or about 0.6 s, and the socket has overflowed by then. A follower also has little left to save. By the voter's profile, a signature takes about 21 µs without AVX-512, and the log and the stream 13.
+
+## The switch comes before the batch
+
+A trace of each batch showed where the first 2 to 4 s come from. After a node loses its CPU, its batches take 80, 310 and 490 ms. The mode was updated *after* a batch, so the node counted the votes of the longest one and relayed its shards,
+and asked for reports and whole messages only 1.4 s after the loss. Its socket, which holds about 0.25 s, had overflowed by then.
+
+A voter now follows *before* a batch if that is the second long one in a row and its wait alone exceeds the lag of 300 ms. `voter_follows_before_its_second_long_batch_and_relays_none_of_its_shards` fails without that.
+
+`bench-node --nodes 3000 --rate 2000 --seed 7` on four cores of a fully loaded AMD EPYC machine with AVX-512, two runs at a time; p99 in ms. Every run delivered every message.
+
+| Setting | Before | After |
+|---|---|---|
+| This change alone, at 0.17 core for 12 s | 2,610, 4,075, 3,269 | 2,564, 1,133, 2,616 |
+| Its socket drops | 3,695, 10,094, 5,381 | 4,217, 0, 515 |
+| This change alone, at 0.23 core (60% of a slower voter) for 14 s | 1,467 | 1,548 |
+| 5ae992d6 against cea970f4 for 20 s, each at 60% of its own voter | 3,295, 1,890, 1,528 | **1,881, 2,157, 5,357** |
+| Those limits, in cores | 0.18, 0.2, 0.206 | 0.16, 0.172, 0.157 |
+| The same at 56% | 2,410, 2,265, 1,923 | 3,180, 2,513, 2,386 |
+| Those limits, in cores | 0.168, 0.186, 0.192 | 0.15, 0.161, 0.147 |
+
+The run of 1,133 ms sent so little that it probably followed before its limit began. Each limit comes from one preceding run of a voter, and the machine's speed varied by a fifth between runs.
+The run of 5,357 ms stayed 4 to 6 s behind; the other five were back at about 1 s within 6 s. **Relative to its own voter the node is no better than before**, because longer batches have made a voter cheaper, and not a starved follower, whose batches were long already.
+
+**What stands in the way.** A starved node takes 72 to 75 µs per delivery, against a voter's 131 to 143, so at 60% a tenth of its CPU is left to work off the switch. Of a follower's samples, the disk thread has 18%, signatures and hashes 13%, the kernel's
+sockets 10%, the rules 8%, reports 7% and the HTTP thread 7%. A follower that has caught up also tries shards and votes again, since it cannot see a CPU limit that it does not reach. One such attempt cost 2.9 s.
+
+| Also tried, one run each | Result |
+|---|---|
+| A socket buffer of 128 MiB, to isolate the drops | 3,082 ms against 3,722, without pulls. The backlog, not the loss, is most of the lag |
+| Updating the mode only before each batch | 2,025 against 2,728 ms. Rejected: the reports are one batch older then, and simulated nodes followed up to 0.6 s later |
+| Accepting offers during a pause, to spare the confirmation of labels | 1,564 against 1,442 ms |
+
+A frame without a stated hop delay at first counted with the node's own, so a starved node among peers of release 0.9.0 took the network for slow, and followed after 3 s (p99 8.9 s). Such a frame now counts as zero.
 
 ## The cause
 
