@@ -148,6 +148,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn running_timeout_follows_the_margin() {
+        let (mut liveness, now) = (Liveness::new(Duration::ZERO, Duration::ZERO), 2 * RESPONSE_TIMEOUT);
+        liveness.record_request(Duration::ZERO, 1);
+        let states = [RESPONSE_TIMEOUT, Duration::ZERO].map(|margin| {
+            liveness.margin = margin;
+            liveness.handle_timeout(now);
+            liveness.is_unresponsive()
+        });
+        assert_eq!(states, [false, true]);
+    }
+
+    #[test]
     fn postponed_request_is_repeated_only_after_a_further_interval() {
         let mut liveness = Liveness::new(Duration::ZERO, Duration::from_millis(100));
         liveness.record_request(Duration::ZERO, 1);

@@ -177,3 +177,19 @@ impl Scheduler {
         lanes.iter().filter(|lane| !self.ready_peers[*lane as usize].is_empty())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_flush_keeps_its_credit_within_the_send_margin() {
+        let credits = [0, 1].map(|margin_seconds| {
+            let mut scheduler = Scheduler::new(Some(1_000_000));
+            (scheduler.tokens, scheduler.send_margin) = (0.0, Duration::from_secs(margin_seconds));
+            scheduler.refill_tokens(Duration::from_millis(500));
+            scheduler.tokens
+        });
+        assert_eq!(credits, [80_000.0, 500_000.0]);
+    }
+}

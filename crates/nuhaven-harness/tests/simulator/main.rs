@@ -11,6 +11,7 @@ mod floods;
 mod following;
 mod forgotten_echoes;
 mod freshness;
+mod hop_delay;
 mod model;
 mod observers;
 mod oracle;

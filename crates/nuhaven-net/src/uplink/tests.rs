@@ -109,3 +109,18 @@ fn liars_that_claim_a_fast_uplink_cause_no_large_train() {
     let (_, _, max_queue_delay) = Fixture::new(10_000.0, 3, |request| request.send_time).run_load(5000);
     assert!(max_queue_delay < Duration::from_millis(500), "max_queue_delay {max_queue_delay:?}");
 }
+
+#[test]
+fn train_that_a_starved_process_sends_late_does_not_reduce_the_rate() {
+    let delay_train_end = |request: TimingRequest| {
+        Timestamp(request.send_time.0 + if matches!(request.mark, TimingMark::TrainEnd) { 300_000 } else { 0 })
+    };
+    for (send_margin, is_reduced) in [(Duration::ZERO, true), (Duration::from_millis(300), false)] {
+        let fixture = &mut Fixture::new(25e6, MAX_WITNESS_COUNT, delay_train_end);
+        let mut estimator = UplinkEstimator { send_margin, ..UplinkEstimator::new(CONFIGURED_RATE) };
+        fixture.wire_bytes = ROUND_BYTES as u64;
+        estimator.poll_requests(fixture.now, false, fixture);
+        fixture.responses.drain(..).for_each(|(time, peer, response)| estimator.handle_response(time, peer, response));
+        assert_eq!(estimator.reduced_rate.is_some(), is_reduced);
+    }
+}

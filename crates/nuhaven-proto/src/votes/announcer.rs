@@ -386,3 +386,29 @@ fn send_frame<'a>(
     }
     byte_count
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_slot;
+    use crate::wire::TagSize;
+
+    #[test]
+    fn subscriber_of_release_0_9_gets_frames_without_the_hop_delay() {
+        let (tag_size, delay, mut transmits) = (TagSize::Long, Duration::from_millis(160), Vec::new());
+        let request = FrameRequest { since: Default::default(), tag_seed: [0; 16], tag_size, accepts_hop_delay: true };
+        let bytes = Packet::FrameRequest(request).encode();
+        let mut announcer = Announcer { hop_delay: delay, ..Announcer::new(1) };
+        for (peer, size) in [(MemberId(1), bytes.len()), (MemberId(2), bytes.len() - 1)] {
+            let Some(Packet::FrameRequest(request)) = Packet::decode(&bytes[..size]) else { panic!("size {size}") };
+            announcer.handle_request(Duration::ZERO, peer, &request);
+        }
+        let tip = MessageRef { slot: create_slot(1, 1, 0), id: MessageId::default() };
+        let announcement =
+            Announcement { chain: tip.slot, branch: Some(Branch { tip, ends: [1, 0, 0, 0] }), ..Default::default() };
+        announcer.send_frames(Duration::ZERO, Durable::assume(vec![announcement]), true, &mut transmits);
+        let [new, old] = [0, 1].map(|index| Frame::decode(&transmits[index].bytes, tag_size).unwrap());
+        assert_eq!((new.hop_delay, transmits[1].bytes[0]), (Some(delay), StreamKind::Votes as u8));
+        assert_eq!(old, Frame { hop_delay: None, ..new });
+    }
+}

@@ -240,3 +240,18 @@ fn overhead_of_a_unit_is_charged_to_one_stripe_until_its_offer_arrives() {
     fixture.describe_unit();
     assert_eq!(fixture.assembly.held_bytes(), 3 * stride);
 }
+
+#[test]
+fn hop_delay_extends_the_lifetimes_until_the_units_fill_their_memory() {
+    let mut fixture = Fixture::new(|_| ());
+    let (assembly, content) = (&mut fixture.assembly, Bytes::from(vec![0; 1 << 20]));
+    assembly.hop_delay = HopDelay(UNIT_LIFETIME);
+    let keys = Vec::from_iter((1..=40).map(|shard_size| UnitKey { shard_size, ..fixture.key }));
+    keys.iter().for_each(|&key| assembly.insert_own_unit(Duration::ZERO, key, content.clone()));
+    assembly.remove_expired(2 * UNIT_LIFETIME, |_, _| false);
+    let has_content = |key| matches!(assembly.units[key].state, State::Decoded { content: Some(_), .. });
+    assert_eq!((keys.iter().position(has_content), assembly.content_bytes), (Some(9), 31 << 20));
+    assembly.hop_delay = HopDelay::default();
+    assembly.remove_expired(2 * UNIT_LIFETIME, |_, _| false);
+    assert_eq!((assembly.units.len(), assembly.content_bytes), (0, 0));
+}
