@@ -11,6 +11,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 | How do payloads pass members that drop them? | Erasure-coded stripes instead of relay trees | [coded-stripes](coded-stripes.md) |
 | How can a node afford 512 voters? | A vote is an index per chain, bound to an id by a per-link tag | [tip-binding](tip-binding.md) |
 | Who waits during a flood? | The sender furthest above its reserved rate | [reserved-rates](reserved-rates.md) |
+| How long does a repair wait under load? | For the queueing delay that a quorum states | [bug-X1-congestion-collapse](bug-X1-congestion-collapse.md) |
 | What does a slow node do? | It follows its peers' deliveries instead of voting | [overload](overload.md) |
 | When is history given up? | After one deadline, as an explicit gap | [gap-deadline](gap-deadline.md) |
 | Why not QUIC? | One Noise transport over UDP has fewer packets and a shorter tail | [transport](transport.md) |
