@@ -17,12 +17,12 @@ use serde_json::Value;
 
 /// Simulates 20 nodes, 4 of them Byzantine, for 5 s. One honest node restarts and another is cut off meanwhile.
 fn simulate_behavior(behavior: &str, options: Options) -> Value {
-    simulate_seed(behavior, ScenarioArguments::default().seed, options)
+    simulate_with_relays(behavior, true, options)
 }
 
-fn simulate_seed(behavior: &str, seed: u64, options: Options) -> Value {
+fn simulate_with_relays(behavior: &str, has_relays: bool, options: Options) -> Value {
     let arguments = ScenarioArguments {
-        seed,
+        no_relay: !has_relays,
         node_count: 20,
         rate: 60.0,
         duration: 5.0,
@@ -347,17 +347,12 @@ fn real_nodes_tolerate_incomplete_packets() {
     assert_attack_is_tolerated(&run_behavior("withhold-fragment"), &["incomplete_packets"]);
 }
 
-/// Few pulls reach these attackers in one run, and a zeroed payload is verified only if no honest copy has preceded it.
+/// A zeroed payload is verified only if no honest copy has preceded it, so nobody relays, and nodes must pull.
 #[test]
 fn zeroed_payloads_of_withhold_half_count_as_invalid_signatures() {
-    let count_invalid_signatures = |seed| {
-        let report = simulate_seed("withhold-half", seed, Options::default());
-        assert_attack_is_tolerated(&report, &[]);
-        assert_eq!(report["delivered_everywhere"], report["published"]);
-        report["engine_counters"]["invalid_signatures"].as_u64().unwrap()
-    };
-    let counts = [1, 2, 3, 4].map(count_invalid_signatures);
-    assert!(counts.iter().any(|&count| count > 0), "invalid_signatures are {counts:?}");
+    let report = simulate_with_relays("withhold-half", false, Options::default());
+    assert_attack_is_tolerated(&report, &["half_payloads", "malformed_packets", "invalid_signatures"]);
+    assert_eq!(report["delivered_everywhere"], report["published"]);
 }
 
 /// A truncated message is malformed and causes no ban. A zeroed payload counts as an invalid signature.

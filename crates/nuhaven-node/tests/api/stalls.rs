@@ -299,6 +299,7 @@ fn request_during_pruning(node: &Node, path: &str) -> reqwest::blocking::Respons
         let oldest_cursor = get_oldest_cursor();
         (0..160).for_each(|_| drop(node.publish([1; 65_536])));
         wait_until("pruning", || get_oldest_cursor() != oldest_cursor);
+        assert!(!response.is_finished(), "precondition: the request is still blocked after the pruning");
         drop(read_guard);
         response.join().unwrap()
     })

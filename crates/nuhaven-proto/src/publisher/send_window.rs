@@ -344,6 +344,16 @@ mod tests {
     }
 
     #[test]
+    fn window_closes_while_the_oldest_message_is_overdue() {
+        let mut sender = Sender::new();
+        sender.set_delays(CONGESTED_DELAY_MS, 0, true);
+        sender.record_delivery(500, 1e6);
+        let sizes = [1000, 1030].map(|age_ms| sender.window.get_size(&sender.limits, Duration::from_millis(age_ms)));
+        assert!(sizes[0] > 1.9e6, "sizes {sizes:?}");
+        assert_eq!(sizes[1], MIN_NETWORK_WINDOW / f64::from(MEMBER_COUNT));
+    }
+
+    #[test]
     fn window_follows_what_the_network_delivers_in_the_target_latency() {
         let mut sender = Sender::new();
         sender.set_delays(CONGESTED_DELAY_MS, 0, true);
