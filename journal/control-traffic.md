@@ -67,6 +67,8 @@ An idle voter sends half a probe per second and member of its sample, which agre
 - **The equivocators were the wrong guess.** They dominate at 210 nodes. At 1,200, chains that advance slowly do (`withhold-partial`, `-select`, `-commit`), and the bound alone only gave them more of the limit.
 - **Renewing the proof of being current only when the quorum's time is due.** Two tests of satellite nodes then reported a lag, probably because a bare quorum tolerates no late reply. Only voters in backoff are skipped now. An idle voter thus still probes its sample every 2 s.
 - **No hedges during a bulk fetch,** to give `satellite_node_catches_up_at_link_speed` a margin. Its eight seeds took 0.45 s longer on average. They end at 79.10 s on average with the rules above and at 79.16 s without, the limit is near 79.3 s, and either way several seeds miss it.
+- **Other settings of the pull window,** for the same test. With c829ed27 its eight seeds end at 78.70 s on average, and its own seed 0.8 s before the limit. Over nine seeds, the mean of 78.42 s rose by 0.1 to 1.5 s with a shorter period,
+  earlier or later hedges in the tail, other shares per peer, or earlier abandonment. Later abandonment gave 78.31 s, within the scatter. A window of 5.5 MB leaves 2.3 s of requests queued at the peers, and about 460 messages arrive twice.
 
 ## What remains
 
