@@ -152,7 +152,7 @@ are the reasons for the present design.
 | [baseline](baseline.md) | The first working system |
 | [benchmarks](benchmarks.md) | Benchmarks on one machine |
 | [real-process-faults](real-process-faults.md) | Faults and attacks on real processes |
-| [full-scale](full-scale.md) | Thousands of real nodes |
+| [full-scale](full-scale.md), [overload-full-size](overload-full-size.md) | Thousands of real nodes |
 | [full-size-latency](full-size-latency.md) | Simulated latency at 3,000 nodes |
 | [vote-binding](vote-binding.md) | Group hashes for votes per message |
 | [cpu](cpu.md), [cpu-per-delivery](cpu-per-delivery.md) | CPU time per delivery |
