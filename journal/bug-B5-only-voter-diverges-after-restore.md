@@ -29,6 +29,9 @@ An observer now inverts the nonce, which a sender accepts only from an observer,
 
 **What remains.** The fence adopts no more than an echo window of updates, and none that the observers have pruned. An observer that is offline during the fence is not heard. The voter's state then lacks those entries without naming itself.
 
+**A regression, found by a model-labelled tester and still open.** If a lost update cites a lost update of an observer, the fence adopts it, and nothing fetches its link: witnesses name only the voter's own slots.
+New updates then wait for 81 s, until `check_stall` abandons it, in two of two runs. Before, both updates were lost too, and the next was saved after 1 s. The fix stays, because the old divergence was a wrong answer without any link.
+
 ## Test
 
 `only_voter_regains_its_updates_from_its_observers`, after a restart, a restore and a disk loss.
