@@ -67,3 +67,22 @@ One run each of d2e24c7e, with 512 processes on 60 hosts, nine of them for the a
 So both delays are probably short at most nodes, although their engine threads wait for a CPU for up to half of the time. That waiting time, which the node already reads for its metrics, is the next signal to try.
 
 **Wrong guess:** that an estimate which works for processes on shared cores also sees a shared host. No report has the estimate over time, which would have shown it.
+
+## The cost with spare capacity
+
+Real processes on an idle 32-core machine without stolen time, alternately, with the seeds 801 to 803. No run had a violation. Figures are the p99 in ms.
+
+| | 5ae992d6 | 18861e07 |
+|---|---|---|
+| 50 nodes, 2,000/s for 20 s, the brief's mix | 615, 608, 615 | 579, 609, 615 |
+| `flood-hub` | 687, 678, 693 | 684, 689, 696 |
+| `mixed` with a crash | 709, 2,128, 2,559 | 745, 2,003, 1,929 |
+| 20 nodes, 100/s for 15 s | 373, 372, 379 | 367, 373, 380 |
+| The same, at two satellite nodes | 1,789, 1,573, 1,632 | 1,555, 1,576, **3,113** |
+
+The last satellite run is untraced. At 512 simulated nodes with seed 501, the brief's mix takes 888 ms at b3e5b6e0, against 851 for release 0.9.0.
+
+A model-labelled tester found two regressions that are still open, each in two of two runs.
+
+- **The send window pauses a light sender when all disks become slow** (ad840256). With 5 voters, 405 members and syncs of 400 ms, updates at 1 KB/s took up to 14.2 s instead of 3.9.
+- **`mark_older_queue` trusts a queued update's stored timestamp** (03721699). If a wiped node's slow clock is corrected before its fence ends, the update fails although no second host ran. Its monotonic age would tell.
