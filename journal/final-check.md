@@ -123,3 +123,8 @@ Three early findings were mistakes of the new rules: a wrong table of areas, rec
 - The console, attributes derived from CAP and GeoJSON, the content of feed entries beyond their ids, the limits of the state, and `roster require`.
 - The Python package as `pip` builds it: the runs used a debug build of its native module. Nor its `checkpoint_file` or `follow_state`.
 - The figures in [Known issues](../README.md#known-issues) that come from other measurements. Each listed test exists, and each such test is listed.
+
+## A question for more machines
+
+No independent check has run over 32 daemons, where stripes and true samples begin, nor lost unsynced writes of subjects and batches.
+Do the promises hold among 40 to 60 daemons, at and above capacity, through power losses? The cores that one machine can spare beside its builds give no valid time limit at that size, and a killed process keeps its page cache. About 64 cores should answer it.
