@@ -1,8 +1,10 @@
 """Deliveries from any of several nodes, in causal order, without a gap or a repeat."""
 
+import inspect
 import math
 import os
 import sys
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
@@ -21,6 +23,23 @@ from .errors import Error
 SAVE_INTERVAL_SECONDS = 0.1
 WARNING_INTERVAL_SECONDS = 60
 RECORD_DECODER: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record, strict=False)
+
+
+def _is_interrupted() -> bool:
+    """Return whether the caller runs outside the program's own sequence, which may have stopped within a record."""
+    # The main thread counts as ended while it runs the functions of `atexit`.
+    if sys.exception() is not None or not threading.current_thread().is_alive():
+        return True
+    frame = inspect.currentframe()
+    while frame is not None and (caller := frame.f_back) is not None:
+        # A signal handler is called from the interrupted frame, and gets that frame as an argument.
+        names, varargs_name, _, values = inspect.getargvalues(frame)
+        varargs = values.get(varargs_name or "")
+        arguments = [*map(values.get, names), *(varargs if isinstance(varargs, tuple) else ())]
+        if any(argument is caller for argument in arguments):
+            return True
+        frame = caller
+    return False
 
 
 class Subscription:
@@ -100,9 +119,10 @@ class Subscription:
     def close(self) -> None:
         """Save `checkpoint_file` with every record returned so far, and disconnect.
 
-        While an exception is in flight, as in `except` or `finally`, the file omits the record that was being handled.
+        The file omits the record that was being handled if an exception is in flight, as in `except` or `finally`, or
+        if a signal handler or `atexit` makes the call.
         """
-        self._close(is_current_handled=sys.exception() is None)
+        self._close(is_current_handled=not _is_interrupted())
 
     def __iter__(self) -> Iterator[Record]:
         while (record := self.poll_record()) is not None:

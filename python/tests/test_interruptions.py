@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import signal
+import subprocess
 import sys
 import tempfile
 import unittest
@@ -129,6 +130,38 @@ class InterruptionTest(unittest.TestCase):
         with self.assertRaises(InjectedError), contextlib.closing(self.open_subscription()) as subscription:
             self.assertEqual([get_text(subscription.poll_record(60)) for _ in range(2)], ["a", "b"])
             raise InjectedError
+        self.assertEqual(self.read_next_text(), "b")
+
+    def test_close_in_a_signal_handler_omits_the_current_record(self) -> None:
+        subscription: Subscription
+
+        def close_with_named_arguments(signal_number: int, frame: FrameType | None) -> None:
+            subscription.close()
+
+        def close_with_varargs(*arguments: object) -> None:
+            subscription.close()
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.getsignal(signal.SIGALRM))
+        for handler in [close_with_named_arguments, close_with_varargs]:
+            self.checkpoint_file.write_text(self.empty_checkpoint)
+            subscription = self.open_subscription()
+            self.assertEqual([get_text(subscription.poll_record(60)) for _ in range(2)], ["a", "b"])
+            signal.signal(signal.SIGALRM, handler)
+            signal.raise_signal(signal.SIGALRM)
+            self.assertEqual(self.read_next_text(), "b")
+
+    def test_close_at_the_exit_of_the_interpreter_omits_the_current_record(self) -> None:
+        program = """
+import atexit, sys, nuhaven
+client = nuhaven.Client(sys.argv[1], token_file=sys.argv[2])
+subscription = nuhaven.Subscription(client, nuhaven.Filter(subjects=["short"]), checkpoint_file=sys.argv[3])
+atexit.register(subscription.close)
+for record in subscription:
+    if record.text == "b":
+        sys.exit()
+"""
+        arguments = [self.node.url, self.node.token_file, self.checkpoint_file]
+        subprocess.run([sys.executable, "-c", program, *map(str, arguments)], check=True, timeout=60)
         self.assertEqual(self.read_next_text(), "b")
 
     def test_signal_handler_can_close_a_subscription_that_waits(self) -> None:
