@@ -6,6 +6,11 @@ use super::{Alert, Info};
 use crate::extent::enclose_boxes;
 use crate::{DerivedAttributes, create_subject};
 
+/// An exercise has its own prefix, so it does not match `cap/*`.
+pub fn derive_subject_prefix(status: &str) -> String {
+    if status == "Actual" { "cap/".to_owned() } else { format!("cap-{}/", status.to_lowercase()) }
+}
+
 impl Alert {
     /// Whether this alert replaces or ends those that it references.
     pub fn is_revision(&self) -> bool {
@@ -33,12 +38,10 @@ impl Alert {
         self.derive_subject(&format!(",{}", self.id.sent))
     }
 
-    /// An exercise has its own prefix, so it does not match `cap/*`.
     fn derive_subject(&self, suffix: &str) -> Option<String> {
-        let prefix =
-            if self.status == "Actual" { "cap".to_owned() } else { format!("cap-{}", self.status.to_lowercase()) };
+        let prefix = derive_subject_prefix(&self.status);
         let is_response = matches!(self.message_type.as_str(), "Ack" | "Error");
-        (!is_response).then(|| create_subject(format!("{prefix}/{}/{}{suffix}", self.id.sender, self.id.identifier)))
+        (!is_response).then(|| create_subject(format!("{prefix}{}/{}{suffix}", self.id.sender, self.id.identifier)))
     }
 
     /// An area that has only a name or a geocode may be anywhere, and no filter may hide the alert from it.

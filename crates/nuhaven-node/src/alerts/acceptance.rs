@@ -96,6 +96,7 @@ impl TrackedUpdate {
                 plan
             }
         };
+        let has_unsaved_sibling = View { own, engine }.has_unsaved_sibling(&derivation.alert)?;
         let result = &mut *self.result.lock();
         result.warnings = plan.warnings.clone();
         let mut status = accept_update(own, engine, now, plan, &self.alert, is_tentative.then(|| derivation.clone()))?;
@@ -103,13 +104,14 @@ impl TrackedUpdate {
             return Ok(status);
         }
         (result.is_accepted, result.tentative_id) = (true, is_tentative.then_some(status.outbox_id));
+        if has_unsaved_sibling {
+            self.alerts.0.unchecked_revisions.lock().insert(status.outbox_id, derivation.alert.name);
+        }
         // With this link, a cancellation fails if the revision does. A saved revision may be pruned.
         let revision_link = Link { id: status.outbox_id.to_id(), update: status.reference };
         let revision_link = (status.state != UpdateState::Saved).then_some(revision_link);
-        for Cancellation { attributes, link } in derivation.list_cancellations(&mut View { own, engine })? {
-            let (key_hash, links) = (KeyHash(rand::random()), revision_link.into_iter().chain(link).collect());
-            let request = PublishRequest { key_hash, links, attributes, may_queue: true, ..PublishRequest::default() };
-            let cancellation = accept_update(own, engine, now, Plan { request, warnings: Vec::new() }, &None, None)?;
+        for cancellation in (View { own, engine }).list_cancellations(&derivation.alert)? {
+            let cancellation = accept_cancellation(own, engine, now, cancellation, revision_link)?;
             result.cancellation_ids.push(cancellation.outbox_id);
             status.batch = status.batch.max(cancellation.batch);
         }
@@ -136,6 +138,30 @@ impl Alerts {
         self.0.is_own_complete.send_replace(true);
         Ok(())
     }
+
+    /// Ends the alerts that an unchecked revision references, once it and its siblings are saved or have failed.
+    ///
+    /// The index must be complete.
+    pub(super) fn check_revisions(&self, engine: &mut Engine, now: Now) -> Result<(), PublishError> {
+        let (own, unchecked) = (&mut *self.0.own.lock(), &mut *self.0.unchecked_revisions.lock());
+        for (outbox_id, name) in unchecked.clone() {
+            let revision =
+                own.iter_by_name(name).map(|(_, update)| update).find(|update| update.outbox_id == outbox_id);
+            let mut view = View { own, engine };
+            if let Some(revision @ OwnUpdate { alert: Some(alert), .. }) = revision
+                && view.find_link(revision)?.is_some()
+            {
+                if revision.saved.is_none() || view.has_unsaved_sibling(alert)? {
+                    continue;
+                }
+                for cancellation in view.list_cancellations(alert)? {
+                    accept_cancellation(own, engine, now, cancellation, None)?;
+                }
+            }
+            unchecked.remove(&outbox_id);
+        }
+        Ok(())
+    }
 }
 
 fn settle_update(own: &OwnAlerts, engine: &mut Engine, update: &mut OwnUpdate) -> Result<(), PublishError> {
@@ -158,6 +184,18 @@ fn find_repeated_request<'a>(
         (Err(PublishError::KeyReused(_)), Some(first)) if engine.is_repeated(now, first.clone())? => Ok(Some(first)),
         (result, _) => Ok(result?.then_some(request)),
     }
+}
+
+fn accept_cancellation(
+    own: &mut OwnAlerts,
+    engine: &mut Engine,
+    now: Now,
+    Cancellation { attributes, link }: Cancellation,
+    revision_link: Option<Link>,
+) -> Result<UpdateStatus, PublishError> {
+    let (key_hash, links) = (KeyHash(rand::random()), revision_link.into_iter().chain(link).collect());
+    let request = PublishRequest { key_hash, links, attributes, may_queue: true, ..PublishRequest::default() };
+    accept_update(own, engine, now, Plan { request, warnings: Vec::new() }, &None, None)
 }
 
 fn accept_update(

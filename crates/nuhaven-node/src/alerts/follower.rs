@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuhaven_client::{MAX_EXPANDED_SIZE, expand_payload};
-use nuhaven_formats::cap::AlertSummary;
+use nuhaven_formats::cap::{AlertSummary, derive_subject_prefix};
 use nuhaven_formats::{CAP_MEDIA_TYPE, Document, has_media_type};
 use nuhaven_proto::engine::OutboxEntry;
 use nuhaven_proto::message::{AttributeValues, OutboxId, PayloadEncoding};
@@ -167,6 +167,14 @@ impl Follower {
                 self.handle.call(move |event_loop| alerts.complete_own(event_loop.engine())).await??;
             }
         }
+        if self.alerts.is_own_complete() && !self.alerts.0.unchecked_revisions.lock().is_empty() {
+            let alerts = self.alerts.clone();
+            let check = self.handle.call(move |event_loop| {
+                let now = event_loop.now();
+                alerts.check_revisions(event_loop.engine(), now)
+            });
+            check.await??;
+        }
         Ok(())
     }
 
@@ -211,6 +219,13 @@ impl Follower {
                     .call(move |event_loop| event_loop.engine().settle_attributes(status.outbox_id, None))
                     .await?;
             }
+            // The outbox does not say whether a revision was derived, or after which sibling.
+            if let Some((revision, subject)) = alert.as_ref().zip(attributes.decode().subject)
+                && !revision.revised_names.is_empty()
+                && subject.starts_with(&derive_subject_prefix(&revision.status))
+            {
+                self.alerts.0.unchecked_revisions.lock().insert(status.outbox_id, revision.name);
+            }
             if let Some(update) = OwnUpdate::new(status.outbox_id, &attributes, alert) {
                 self.alerts.0.own.lock().insert_unsaved(Order::Restored(index), OwnUpdate { derivation, ..update });
             }
@@ -225,10 +240,14 @@ impl Follower {
         while saved.count_names() < MAX_HISTORY_NAME_COUNT
             && let Some((updates, _)) = self.read_page(&mut range, &filter, Direction::Backward, convert_record).await?
         {
-            updates.iter().for_each(|update| progress.revisions.insert_update(update));
+            updates.iter().for_each(|update| progress.revisions.insert_revision(update));
             updates.into_iter().for_each(|update| saved.insert_history(update));
         }
-        self.read_entries(&selection, &filter, convert_record, |update| saved.apply_saved(update)).await?;
+        let apply_entry = |update| {
+            progress.revisions.insert_first_use(&saved, &update);
+            saved.apply_saved(update);
+        };
+        self.read_entries(&selection, &filter, convert_record, apply_entry).await?;
         progress.revisions.iter_updates().for_each(|update| saved.insert_history(update));
         if !is_complete(&selection) {
             self.mark_outdated(progress);
@@ -254,9 +273,12 @@ impl Follower {
             match self.read_page(&mut range, &filter, Direction::Forward, convert_record).await {
                 Ok(None) => break,
                 Ok(Some((updates, false))) => {
-                    updates.iter().for_each(|update| progress.revisions.insert_update(update));
+                    updates.iter().for_each(|update| progress.revisions.insert_revision(update));
                     let mut own = self.alerts.0.own.lock();
-                    updates.into_iter().for_each(|update| own.apply_saved(update));
+                    for update in updates {
+                        progress.revisions.insert_first_use(&own, &update);
+                        own.apply_saved(update);
+                    }
                     progress.cursor = Some(range.start);
                 }
                 Ok(Some((_, true))) | Err(ReadError::Pruned { .. }) => {

@@ -16,6 +16,7 @@ mod own;
 mod revisions;
 mod rules;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use acceptance::{DerivationResult, TrackedUpdate};
@@ -41,6 +42,8 @@ struct Indexes {
     /// Whether `own` has every alert and entry of this member.
     is_own_complete: watch::Sender<bool>,
     own_request: Notify,
+    /// The revisions that may have left the end of an alert to an unsaved sibling. It is locked after `own`.
+    unchecked_revisions: Mutex<BTreeMap<OutboxId, AlertName>>,
     others: Mutex<OtherAlerts>,
     /// The number of requests for a pass over other members' alerts, and how many of them are served.
     requested_pass: watch::Sender<u64>,

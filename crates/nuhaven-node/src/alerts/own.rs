@@ -94,7 +94,7 @@ impl OwnAlerts {
     }
 
     /// Yields the copies of an alert, newest first.
-    pub fn iter_by_name(&self, name: AlertName) -> impl Iterator<Item = (Order, &OwnUpdate)> {
+    pub fn iter_by_name(&self, name: AlertName) -> impl DoubleEndedIterator<Item = (Order, &OwnUpdate)> {
         self.iter_matches(&self.by_name, name)
     }
 
@@ -118,7 +118,7 @@ impl OwnAlerts {
         &'a self,
         index: &'a BTreeSet<(K, Order)>,
         key: K,
-    ) -> impl Iterator<Item = (Order, &'a OwnUpdate)> {
+    ) -> impl DoubleEndedIterator<Item = (Order, &'a OwnUpdate)> {
         index.range((key, FIRST)..=(key, LAST)).rev().map(|&(_, order)| (order, &self.updates[&order]))
     }
 

@@ -1,5 +1,6 @@
 //! The latest own revisions, in entries of the log. The current state keeps no cancellations, so after a restart nothing else
-//! would show that a replayed alert has ended once its `Cancel` is pruned.
+//! would show that a replayed alert has ended once its `Cancel` is pruned. The first use of a reused identifier is kept
+//! like a revision, or a reference to it would end the later alert.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +12,7 @@ use nuhaven_proto::storage::Recovered;
 use nuhaven_proto::types::{MessageRef, Seq};
 use serde::{Deserialize, Serialize};
 
-use super::own::OwnUpdate;
+use super::own::{OwnAlerts, OwnUpdate};
 
 /// The revisions and their references together. They take about 1 MB, or 27 bytes per further reference.
 const MAX_NAME_COUNT: usize = 1 << 13;
@@ -31,9 +32,9 @@ pub struct Revision {
 }
 
 impl Revision {
-    /// Returns `None` unless `update` is a saved revision.
+    /// Returns `None` unless `update` is a saved alert.
     fn new(update: &OwnUpdate) -> Option<Self> {
-        let alert = update.alert.as_ref().filter(|alert| !alert.revised_names.is_empty())?;
+        let alert = update.alert.as_ref()?;
         let encode_name = |(name, sent): (AlertName, Timestamp)| (name.0, sent.as_nanosecond());
         Some(Self {
             original: update.saved?.0,
@@ -81,8 +82,25 @@ impl StoredRevisions {
         self.revisions.values().filter_map(Revision::to_update)
     }
 
-    /// Adds `update` if it is a saved revision, and evicts the oldest ones beyond [`MAX_NAME_COUNT`].
-    pub fn insert_update(&mut self, update: &OwnUpdate) {
+    /// Adds `update` if it is a saved revision.
+    pub fn insert_revision(&mut self, update: &OwnUpdate) {
+        if update.alert.as_ref().is_some_and(|alert| !alert.revised_names.is_empty()) {
+            self.insert_update(update);
+        }
+    }
+
+    /// Adds the oldest alert of `own` whose identifier `update` reuses with a later time.
+    pub fn insert_first_use(&mut self, own: &OwnAlerts, update: &OwnUpdate) {
+        if let Some(alert) = &update.alert
+            && let Some((_, first)) = own.iter_by_name(alert.name).next_back()
+            && first.alert.as_ref().is_some_and(|first| first.sent < alert.sent)
+        {
+            self.insert_update(first);
+        }
+    }
+
+    /// Evicts the oldest ones beyond [`MAX_NAME_COUNT`].
+    fn insert_update(&mut self, update: &OwnUpdate) {
         let Some(revision) = Revision::new(update) else { return };
         let seq = revision.original.slot.seq;
         if self.revisions.contains_key(&seq) {

@@ -126,6 +126,37 @@ impl<'a> View<'a, '_> {
         }
         Ok(if entries.is_empty() { Vec::from_iter(newest) } else { entries })
     }
+
+    /// Lists the own alerts that `revision` revises, oldest reference first.
+    fn list_revised(&mut self, revision: &AlertSummary) -> Result<Vec<OwnCopy<'a>>, PublishError> {
+        let mut copies = Vec::new();
+        for (name, sent) in revision.iter_revised() {
+            let max_sent = revision.resolve_reference(name, sent, self.own.find_first_use(name));
+            copies.extend(self.list_copies(name, |other| other.sent <= max_sent && revision.can_end(other))?);
+        }
+        Ok(copies)
+    }
+
+    /// Lists the cancellations that must follow the accepted `revision`.
+    pub fn list_cancellations(&mut self, revision: &AlertSummary) -> Result<Vec<Cancellation>, PublishError> {
+        let entries = self.list_revised(revision)?.into_iter().filter(|copy| copy.is_entry);
+        let cancellations =
+            entries.map(|OwnCopy { values: AttributeValues { subject, priority, bbox, .. }, link, .. }| {
+                let values = AttributeValues { subject, cancel: true, priority, bbox, ..AttributeValues::default() };
+                Cancellation { attributes: values.encode().expect("an entry has a valid subject"), link }
+            });
+        Ok(cancellations.collect())
+    }
+
+    /// Returns whether a revision of one of the alerts that `revision` references can still fail or be deleted.
+    pub fn has_unsaved_sibling(&mut self, revision: &AlertSummary) -> Result<bool, PublishError> {
+        let own = self.own;
+        let siblings = revision
+            .revised_names
+            .iter()
+            .flat_map(|&name| own.iter_revisions(name).take_while(|(_, update)| update.saved.is_none()));
+        Ok(self.find_first(siblings)?.is_some())
+    }
 }
 
 impl Derivation {
@@ -175,31 +206,10 @@ impl Derivation {
             || (self.dated_subject.is_some() && !self.stated.subject && !self.is_recent)
     }
 
-    /// Lists the own alerts that this one revises, oldest reference first.
-    fn list_revised<'a>(&self, view: &mut View<'a, '_>) -> Result<Vec<OwnCopy<'a>>, PublishError> {
-        let mut copies = Vec::new();
-        for (name, sent) in self.alert.iter_revised() {
-            let max_sent = self.alert.resolve_reference(name, sent, view.own.find_first_use(name));
-            copies.extend(view.list_copies(name, |other| other.sent <= max_sent && self.alert.can_end(other))?);
-        }
-        Ok(copies)
-    }
-
-    /// Lists the cancellations that must follow the accepted alert.
-    pub(super) fn list_cancellations(&self, view: &mut View<'_, '_>) -> Result<Vec<Cancellation>, PublishError> {
-        let entries = self.list_revised(view)?.into_iter().filter(|copy| copy.is_entry);
-        let cancellations =
-            entries.map(|OwnCopy { values: AttributeValues { subject, priority, bbox, .. }, link, .. }| {
-                let values = AttributeValues { subject, cancel: true, priority, bbox, ..AttributeValues::default() };
-                Cancellation { attributes: values.encode().expect("an entry has a valid subject"), link }
-            });
-        Ok(cancellations.collect())
-    }
-
     /// Completes `request`, which has the stated attributes and those that follow from the alert alone.
     pub(super) fn create_plan(&self, view: &mut View<'_, '_>, request: &PublishRequest) -> Result<Plan, PublishError> {
         let (mut values, mut warnings) = (request.attributes.decode(), Vec::new());
-        let revised = self.list_revised(view)?;
+        let revised = view.list_revised(&self.alert)?;
         let earlier_copies = view.list_copies(self.alert.name, |other| self.alert.is_same(other))?;
         let replaced = earlier_copies.iter().chain(&revised).find(|copy| copy.is_entry);
 

@@ -179,19 +179,25 @@ fn alert_that_is_queued_offline_gets_its_subject_from_the_complete_history() {
     }
 }
 
+/// Returns a message of an earlier roster version. An update that cites it stays queued until the second node returns.
+fn stop_voter_and_get_unstable_link(network: &mut Network) -> String {
+    let cited_id = network.nodes[1].publish("cited");
+    network.nodes[0].wait_for_delivery(&cited_id);
+    network.nodes[1].stop();
+    let (node, roster) = (&network.nodes[0], network.create_second_roster(|_| {}));
+    node.request(reqwest::Method::PUT, "/v1/roster").body(roster).expect_status(200);
+    node.wait_for_status("/readyz", 503);
+    cited_id
+}
+
 #[test]
 fn retry_adds_the_cancellation_that_is_missing() {
     let mut network = Network::start(2, |_| {});
     let node = &network.nodes[0];
     publish_alert(node, ALERT, "");
     publish_alert(node, &ALERT.replace("flood-1", "storm-1"), "subject=storm");
-    // The revision cites a message of an earlier roster version, so it stays queued while the other node is stopped.
-    let cited_id = network.nodes[1].publish("cited");
-    node.wait_for_delivery(&cited_id);
-    network.nodes[1].stop();
-    let (node, roster) = (&network.nodes[0], network.create_second_roster(|_| {}));
-    node.request(reqwest::Method::PUT, "/v1/roster").body(roster).expect_status(200);
-    node.wait_for_status("/readyz", 503);
+    let cited_id = stop_voter_and_get_unstable_link(&mut network);
+    let node = &network.nodes[0];
     let merge = create_revision("flood-2", "Update", &["flood-1", "storm-1"]);
     let submit_merge = || {
         create_keyed_request(node, &merge, "a", &format!("timeout_ms=0&link={cited_id}")).expect_json::<Receipt>(202)
@@ -203,6 +209,31 @@ fn retry_adds_the_cancellation_that_is_missing() {
     assert_eq!(submit_merge().outbox_id, merge_id);
     network.start_stopped_nodes();
     wait_until("the cancellation", || list_subjects(&network.nodes[0]) == [SUBJECT]);
+}
+
+#[test]
+fn revision_ends_its_alert_although_an_earlier_sibling_is_deleted() {
+    for (message_type, restarts, expected) in [
+        ("Update", false, &["cap/ema@example.org/flood-3"][..]),
+        ("Cancel", false, &[]),
+        ("Update", true, &["cap/ema@example.org/flood-3"]),
+    ] {
+        let mut network = Network::start(2, |_| {});
+        publish_alert(&network.nodes[0], ALERT, "");
+        let cited_id = stop_voter_and_get_unstable_link(&mut network);
+        let [deleted_id, sibling_id] = [("flood-2", "Update"), ("flood-3", message_type)].map(|(id, message_type)| {
+            let (revision, query) =
+                (create_revision(id, message_type, &["flood-1"]), format!("timeout_ms=0&link={cited_id}"));
+            create_keyed_request(&network.nodes[0], &revision, id, &query).expect_json::<Receipt>(202).outbox_id
+        });
+        create_delete_request(&network.nodes[0], &deleted_id).expect_status(204);
+        if restarts {
+            network.nodes[0].stop();
+        }
+        network.start_stopped_nodes();
+        assert_eq!(wait_for_outcome(&network.nodes[0], &sibling_id), None);
+        wait_until("the cancellation", || list_subjects(&network.nodes[0]) == expected);
+    }
 }
 
 #[test]
@@ -260,6 +291,20 @@ fn revision_ends_no_later_alert_that_has_reused_the_identifier() {
 }
 
 #[test]
+fn reference_to_a_pruned_alert_ends_no_later_one_that_has_reused_the_identifier() {
+    let mut network = Network::start(2, set_minimal_age);
+    publish_alert(&network.nodes[0], ALERT, "");
+    publish_alert(&network.nodes[0], &set_sent_year(ALERT, 2021), "");
+    wait_until_pruned(&network.nodes[0]);
+    stop_and_extend_retention(&mut network.nodes[0]);
+    network.start_stopped_nodes();
+    let cancellation = set_sent_year(&create_revision("flood-2", "Cancel", &["flood-1"]), 2022);
+    let (_, warnings) = publish_alert(&network.nodes[0], &cancellation, "");
+    assert_eq!(list_subjects(&network.nodes[0]), [SUBJECT]);
+    assert!(warnings.concat().contains("ends nothing"), "{warnings:?}");
+}
+
+#[test]
 fn reference_with_an_earlier_time_ends_an_alert_whose_identifier_is_unique_or_its_own() {
     let network = Network::start(2, |_| {});
     let node = &network.nodes[0];
@@ -296,6 +341,20 @@ fn alert_that_is_replayed_after_its_cancellation_is_pruned_stays_ended() {
     publish_alert(&network.nodes[0], &create_revision("flood-2", "Cancel", &["flood-1"]), "");
     wait_until_pruned(&network.nodes[0]);
     stop_and_extend_retention(&mut network.nodes[0]);
+    network.start_stopped_nodes();
+    publish_alert(&network.nodes[0], ALERT, "");
+    assert!(list_subjects(&network.nodes[0]).is_empty(), "the cancelled alert is current again");
+}
+
+#[test]
+#[should_panic(expected = "the cancelled alert is current again")]
+fn known_issue_a11_alert_that_is_replayed_after_pruning_and_a_disk_loss_stays_ended() {
+    let mut network = Network::start(4, set_minimal_age);
+    publish_alert(&network.nodes[0], ALERT, "");
+    publish_alert(&network.nodes[0], &create_revision("flood-2", "Cancel", &["flood-1"]), "");
+    network.nodes.iter().for_each(wait_until_pruned);
+    network.nodes.iter_mut().for_each(stop_and_extend_retention);
+    network.nodes[0].file_system.remove_all_files();
     network.start_stopped_nodes();
     publish_alert(&network.nodes[0], ALERT, "");
     assert!(list_subjects(&network.nodes[0]).is_empty(), "the cancelled alert is current again");
