@@ -9,7 +9,7 @@ import sys
 import tempfile
 import unittest
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import FrameType
 from unittest import mock
@@ -142,7 +142,8 @@ class InterruptionTest(unittest.TestCase):
             subscription.close()
 
         self.addCleanup(signal.signal, signal.SIGALRM, signal.getsignal(signal.SIGALRM))
-        for handler in [close_with_named_arguments, close_with_varargs]:
+        handlers: list[Callable[..., None]] = [close_with_named_arguments, close_with_varargs]
+        for handler in handlers:
             self.checkpoint_file.write_text(self.empty_checkpoint)
             subscription = self.open_subscription()
             self.assertEqual([get_text(subscription.poll_record(60)) for _ in range(2)], ["a", "b"])

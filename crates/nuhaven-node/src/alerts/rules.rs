@@ -39,8 +39,6 @@ pub struct Derivation {
     stated: StatedFields,
     /// See [`Alert::derive_dated_subject`].
     dated_subject: Option<String>,
-    /// Whether it was sent after the start of this process, so that no earlier process has published a revision of it.
-    is_recent: bool,
 }
 
 /// An own alert that has not failed.
@@ -160,7 +158,7 @@ impl<'a> View<'a, '_> {
 }
 
 impl Derivation {
-    pub fn new(alert: &Alert, stated: StatedFields, is_recent: bool) -> Self {
+    pub fn new(alert: &Alert, stated: StatedFields) -> Self {
         let references = alert.references.iter().map(|id| Reference {
             name: id.compute_name(),
             sent: id.sent,
@@ -175,7 +173,6 @@ impl Derivation {
             is_first_attempt_known: false,
             stated,
             dated_subject,
-            is_recent,
         }
     }
 
@@ -191,7 +188,7 @@ impl Derivation {
             bbox: values.bbox != derived.bbox,
         };
         // Its links are final.
-        let derivation = Self { references: Vec::new(), ..Self::new(&alert, stated, false) };
+        let derivation = Self { references: Vec::new(), ..Self::new(&alert, stated) };
         (derivation.can_be_tentative() && derivation.needs_history()).then_some(derivation)
     }
 
@@ -202,8 +199,7 @@ impl Derivation {
 
     /// Returns whether the result can depend on what an earlier process of this member has published.
     pub fn needs_history(&self) -> bool {
-        !self.alert.revised_names.is_empty()
-            || (self.dated_subject.is_some() && !self.stated.subject && !self.is_recent)
+        !self.alert.revised_names.is_empty() || (self.dated_subject.is_some() && !self.stated.subject)
     }
 
     /// Completes `request`, which has the stated attributes and those that follow from the alert alone.

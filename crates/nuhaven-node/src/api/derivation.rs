@@ -15,7 +15,6 @@ use super::publish::{convert_outcome, create_stop_error, resolve_links};
 use super::{Api, ApiError, ApiResult, DURABILITY_POLL_INTERVAL, run_blocking};
 use crate::alerts::{Derivation, DerivationResult, StatedFields, TrackedUpdate, scan_payload};
 use crate::publishing::PublishOutcome;
-use crate::stream::encode::to_timestamp;
 
 /// For the own index after a start. With the fence's timeout, it is below the clients' response timeout.
 const OWN_INDEX_TIMEOUT: Duration = Duration::from_secs(2);
@@ -93,8 +92,7 @@ pub async fn prepare_alert(
     request: &PublishRequest,
     start: Instant,
 ) -> ApiResult<TrackedUpdate> {
-    let process_lifetime = to_timestamp(api.handle.get_start_micros())..=to_timestamp(api.clock.now().unix_micros);
-    let mut derivation = Derivation::new(alert, stated, process_lifetime.contains(&alert.id.sent));
+    let mut derivation = Derivation::new(alert, stated);
     let can_complete = || !api.is_recovering() && api.handle.get_send_error().is_none();
     if derivation.needs_history() && !api.alerts.is_own_complete() && can_complete() {
         wait_for_fence(api).await?;

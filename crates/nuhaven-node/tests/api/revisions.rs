@@ -276,6 +276,24 @@ fn set_sent_year(alert: &str, year: u16) -> String {
 }
 
 #[test]
+fn new_alert_with_a_reused_identifier_replaces_no_revision_after_a_disk_loss() {
+    let mut network = Network::start(4, |_| {});
+    publish_alert(&network.nodes[0], ALERT, "");
+    let (update, _) = publish_alert(&network.nodes[0], &create_revision("flood-2", "Update", &["flood-1"]), "");
+    network.nodes.iter().for_each(|node| node.wait_for_delivery(&update.id));
+    network.nodes.iter_mut().for_each(Node::stop);
+    network.nodes[0].file_system.remove_all_files();
+    network.nodes[0].start();
+    network.nodes[0].wait_for_status("/readyz", 503);
+    let sent = jiff::Timestamp::now();
+    let reused = ALERT.replace("2020-01-08T06:00:00+01:00", &sent.to_string());
+    let receipt: Receipt = create_keyed_request(&network.nodes[0], &reused, "a", "queue=true").expect_json(202);
+    network.start_stopped_nodes();
+    assert_eq!(wait_for_outcome(&network.nodes[0], &receipt.outbox_id), None);
+    assert_eq!(list_subjects(&network.nodes[0]), [SUBJECT.to_owned(), format!("{SUBJECT},{sent}")]);
+}
+
+#[test]
 fn revision_ends_no_later_alert_that_has_reused_the_identifier() {
     let network = Network::start(2, |_| {});
     let node = &network.nodes[0];
