@@ -36,4 +36,4 @@ Four older tests asserted the shared subject, and now assert the new one. The mo
 
 - A `Cancel` that references only the first alert of a chain no longer ends the latest revision. It warns.
 - An alert that is replayed after the log has pruned its `Cancel` applied again, until [A11](bug-A11-replayed-alert-applies-again.md).
-- If a queued revision is deleted or fails, a sibling that was accepted in between has not ended their common alert. Publishing the sibling again ends it.
+- If a queued revision is deleted or fails, a sibling that was accepted in between had not ended their common alert, until [A12](bug-A12-deleted-revision-leaves-alert.md).

@@ -18,4 +18,4 @@
 
 **Cost.** One entry of about 200 bytes per revision, and about 1 MB in all, by calculation. Release 0.9.0 ignores the entries.
 
-**What remains.** The summaries are lost with the disk. One with over about 280 references exceeds an entry, and is not kept.
+**What remains.** The summaries are lost with the disk (`known_issue_a11`). No member then holds anything about the `Cancel`, and the options above that would keep it elsewhere break a rollback. One with over about 280 references exceeds an entry, and is not kept.

@@ -27,7 +27,7 @@ The index is complete once the history is known, the own entries are fetched, an
 The index reads six elements with a streaming scan. The fuzzer checks that the scan agrees with the parser. Other members' alerts only become links: their index scans the first 8 KiB, and a node that publishes no alert never builds it.
 
 A plain `Alert` depends on the history too, because it may be a replay, and a relay is likely to replay exactly when its node has restarted. Refusing all of them would stop a cut-off node from queueing a new warning.
-An alert whose `<sent>` lies within this process's lifetime cannot have a revision from an earlier process, so it is accepted. [A10](bug-A10-offline-node-refuses-alert.md) queues the others too.
+An alert whose `<sent>` lies within this process's lifetime cannot have a revision from an earlier process, so it was accepted. That was [wrong](bug-A13-new-alert-replaces-revision.md). [A10](bug-A10-offline-node-refuses-alert.md) queues them all.
 
 The digest now covers the request as it was sent. A saved key used to bind the digest to the signed attributes, so that a stolen signing key cannot copy it into another message. The new digest carries a check of the payload and the content type in its second half, by which a node recognizes it and skips that binding. No format has changed.
 For a key of 0.9.0, the node repeats the comparison with the attributes and links of the earlier update, while it holds that.

@@ -13,4 +13,5 @@ A sender that gives every revision the first alert's identifier and references o
 
 **Tests.** `revision_ends_no_later_alert_that_has_reused_the_identifier` in `revisions.rs`, and the one after it for the two tolerated kinds of sender.
 
-**Limit.** If the node has pruned the first x and every revision of it, a late reference to that x looks like one with a wrong time, and ends the second x.
+**After pruning.** If the node had pruned the first x, which had no revision, a late reference to it looked like one with a wrong time, and ended the second x. The node now stores the first use of an identifier with the [revisions](bug-A11-replayed-alert-applies-again.md) when it is reused.
+Storing every alert would have halved the revisions that fit. `reference_to_a_pruned_alert_ends_no_later_one_that_has_reused_the_identifier` fails without it. The limits of that store apply.

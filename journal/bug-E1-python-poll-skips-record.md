@@ -14,6 +14,9 @@ An acknowledging native call was the first idea. It has the same fault, because 
 **The same mistake elsewhere.** A signal handler that called `close()` or read `checkpoint` during a poll waited for the lock that the poll held. The position now has its own lock.
 With `roster_file`, `get_message`, `get_state` and `list_history` accepted a record without its payload as verified, and then raised an error of the JSON library.
 
+**`close()` in a signal handler or `atexit`** still counted the record in progress, because no exception is in flight there. It now omits it. A handler is recognized by having its calling frame as an argument, which also covers methods and partial functions, and `atexit` by the ended main thread.
+A handler that deletes that argument is not recognized, nor is a `close()` from another thread or task. Never counting the record would cover those, but would repeat one at every clean stop of a released program. Both new tests fail without the change.
+
 **Tests.** `python/tests/test_interruptions.py` raises at every start and end of a call within a poll that writes the file, and continues in three ways. It also reads 2,000 records under a timer signal.
 `test_node_that_sends_a_malformed_record_is_left` covers decoding.
 

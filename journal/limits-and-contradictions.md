@@ -37,3 +37,18 @@ present pages and tests. An argument here is reasoned, not proved.
 | L5 | The reuse of a `seq` is the known issue U5, and the page on backups links to it |
 | L6, L13, L14 | The pages now state the exception: updates of a revoked key, the publish scope at the outbox, the window of hubs |
 | L9, L10, L12, L15, L16 | One page omitted a condition that the other stated. It was added |
+
+## Contradictions of release 0.9.0
+
+| Statements | Resolution |
+|---|---|
+| 2 s and 5 s are promised, and missed | The promises stand, and name the miss. The [attempts](overload-full-size.md) did not reach them |
+| A backup of any age works; a restore can fork | [No fix](remaining-limits.md) (K48). The page on backups states the precondition |
+| Reads work in every state; the state gives 503 | The stronger one would serve stale answers. It now speaks of the log |
+| A gap only if nobody served it; a node may skip what it could fetch; "no peer retains them" | Gaps now name their updates, so the guess remains only for peers of 0.9.0 and hostile senders. The console's page says "served" |
+| Pruning only at the limits; pruning for a full disk | The product was fixed for the default limit (O4). Without room for new records the node could only stop, so the promise names the full disk |
+| An outdated state is fixed, and still known | The product was fixed by the proof of being current |
+| The budget suits 200 Mbit/s; floods need 300 | Floods on 200 Mbit/s fell from 31 s to 9.9 s and still miss, so the page states both speeds |
+| All configurations open; one without token sections is refused | Accepting it would restore revoked tokens. The changelog's promise names its upgrade steps |
+| A slow node delays no other; many stall the network | No quorum, no delivery. The promise names the quorum |
+| 503 replaces 404; 404 after a pause | The product was fixed by the proof of being current |

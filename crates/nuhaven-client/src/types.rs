@@ -226,7 +226,7 @@ pub struct Alias {
     pub header: Option<String>,
 }
 
-/// Messages of one incarnation that this node will never deliver, because no peer retains them.
+/// Messages of one incarnation that this node will never deliver, because no reachable member served them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Gap {
     pub cursor: String,
