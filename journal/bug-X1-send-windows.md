@@ -17,6 +17,7 @@ whatever the number of senders. A busy sender also accepted thousands of request
 | Measured window | The sender's delivery rate times the target, plus an eighth of the minimum |
 | Light window | 1/64 of the network's rate times the target, while no message waits for the window and the latency is within 1.4 targets |
 | Minimum window | Half of the network's rate times the target, and at least 128 KiB, divided by the number of members |
+| Proportional window | The sender's share of the deliveries, times 128 KiB. See [X5](bug-X5-light-sender-is-paused.md) |
 | Pause | After a late message that exceeds the window, a random time whose mean gives the window's rate: at most 15 s, and two targets without congestion |
 | Admission | For 5 s after its own congestion or a refusal, a node keeps two windows in its outbox, and accepts a quarter of one per 50 ms. Beyond that it accepts the default quota, and holds further requests for up to 5 s |
 

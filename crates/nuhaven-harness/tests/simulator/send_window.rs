@@ -1,10 +1,13 @@
 //! A network that is offered more than it carries keeps its goodput, and the excess waits at the senders.
 
+use std::time::Duration;
+
 use nuhaven_harness::report::Report;
-use nuhaven_harness::simulator::{Options, Simulation};
+use nuhaven_harness::scenario::{Publication, Scenario, assign_roles};
+use nuhaven_harness::simulator::{Action, DiskSpeed, Options, Simulation, Throttle};
 use nuhaven_proto::roster::Quota;
 
-use crate::support::{SimulationExt, parse_scenario};
+use crate::support::{Script, SimulationExt, parse_scenario};
 
 /// Asserts that every publication is delivered everywhere, within the time limit of totality.
 fn run_workload(workload: &str, options: Options) -> Report {
@@ -81,6 +84,50 @@ fn totality_holds_with_less_than_one_message_in_flight_per_sender() {
 #[test]
 fn goodput_holds_when_disks_are_the_limit() {
     check_overload("", Options { disk_mib_per_second: Some(1.0), ..Options::default() }, 160);
+}
+
+/// Five voters among 405 members. `sender_count` of them publish 4 KB per second each, and all syncs take 400 ms from
+/// `slowdown_ms` on, or from the start. Returns the highest latency at node 0 in milliseconds.
+fn measure_latency_of_light_senders(sender_count: usize, slowdown_ms: Option<u64>) -> u64 {
+    let (offline_nodes, mut script) = (5..405, Script::new());
+    (script.arguments.node_count, script.options.observers) = (offline_nodes.end, offline_nodes.clone().collect());
+    let publications = (0..30 * sender_count).map(|index| Publication {
+        at: Duration::from_secs(index as u64) / sender_count as u32,
+        node: index % sender_count,
+        size: 4000,
+        links: Vec::new(),
+        cites_byzantine: false,
+    });
+    let speed = DiskSpeed { fsync_time: Duration::from_millis(400), bytes_per_second: None };
+    if slowdown_ms.is_none() {
+        script.options.fsync_ms = 400;
+    }
+    let roles = assign_roles(&script.arguments, offline_nodes.map(|node| (node, "silent".to_owned())).collect());
+    let scenario = Scenario::from_parts(&script.arguments, roles, publications.collect(), Vec::new());
+    let mut simulation = Simulation::new(scenario, script.options).unwrap();
+    let mut max_latency_ms = 0;
+    for at_ms in (0..90_000).step_by(100) {
+        simulation.run_until_ms(at_ms);
+        if Some(at_ms) == slowdown_ms {
+            simulation.apply_action(&Action::SetThrottle((0..5).collect(), Some(Throttle::Disk(speed))));
+        }
+        let delivered_count = simulation.get_engine(0).get_counters().delivered_messages as usize;
+        if let Some(oldest) = simulation.scenario().publications.get(delivered_count) {
+            max_latency_ms = max_latency_ms.max(at_ms.saturating_sub(oldest.at.as_millis() as u64));
+        }
+    }
+    simulation.assert_all_delivered();
+    max_latency_ms
+}
+
+/// Less traffic would not shorten these syncs. The control's disks have always been that slow.
+#[test]
+fn light_senders_are_not_throttled_after_the_disks_of_an_idle_network_slow_down() {
+    for sender_count in [1, 3] {
+        let [steady_ms, actual_ms] =
+            [None, Some(5000)].map(|slowdown_ms| measure_latency_of_light_senders(sender_count, slowdown_ms));
+        assert!(actual_ms < steady_ms * 5 / 4, "sender_count {sender_count}: {actual_ms} ms against {steady_ms} ms");
+    }
 }
 
 #[test]

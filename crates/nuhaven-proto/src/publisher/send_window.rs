@@ -6,8 +6,10 @@
 //! | Measured | What the network delivers of this sender in the *target latency* | The latency of each own message |
 //! | Light | A larger share than the minimum, for a sender whose messages do not wait for the window and are at most slightly late | This node's deliveries |
 //! | Minimum | An equal share of what the network delivers of all senders in that time | This node's deliveries |
+//! | Proportional | The sender's share of the recent deliveries, applied to two maximal payloads | This node's deliveries |
 //!
-//! The minimums of any number of senders thus fit the network. One that is below a message makes its sender pause.
+//! The minimums of any number of senders thus fit the network, and so do their proportional sizes. A window that is below a
+//! message makes its sender pause, which takes more traffic than `MIN_NETWORK_WINDOW`, whatever has made the message late.
 //! Hostile members can raise neither the hop delay nor an honest message's latency at will, and their messages only add to
 //! the minimum.
 
@@ -99,6 +101,9 @@ pub struct SendWindow {
     latency: Duration,
     /// The average cost per second of all deliveries.
     network_rate: f64,
+    /// This sender's part of `network_rate`, and the cost that it has delivered since `updated_at`.
+    average_own_rate: f64,
+    own_delivered_cost: f64,
     /// The base latency is the lesser of these. A sender's first messages may already wait in queues.
     min_latency: Duration,
     idle_latency: Duration,
@@ -119,6 +124,8 @@ impl Default for SendWindow {
             own_rate,
             latency,
             network_rate,
+            average_own_rate: 0.0,
+            own_delivered_cost: 0.0,
             min_latency: Duration::MAX,
             idle_latency,
             drift,
@@ -139,8 +146,11 @@ impl SendWindow {
         let previous = std::mem::replace(&mut self.conditions, Conditions { network_delay, sync_delay, ..conditions });
         let delivered_cost = ((conditions.delivered_count - previous.delivered_count) as f64 * limits.get_cost(0))
             .max((conditions.delivered_bytes - previous.delivered_bytes) as f64);
-        self.network_rate =
-            (self.network_rate * AVERAGING_SECONDS + delivered_cost) / (AVERAGING_SECONDS + elapsed.as_secs_f64());
+        let own_delivered_cost = std::mem::take(&mut self.own_delivered_cost);
+        for (rate, cost) in [(&mut self.network_rate, delivered_cost), (&mut self.average_own_rate, own_delivered_cost)]
+        {
+            *rate = (*rate * AVERAGING_SECONDS + cost) / (AVERAGING_SECONDS + elapsed.as_secs_f64());
+        }
         // Queues lengthen the later values.
         if self.min_latency == Duration::MAX || conditions.idle_latency < self.idle_latency {
             self.idle_latency = conditions.idle_latency;
@@ -150,7 +160,7 @@ impl SendWindow {
         } else if !has_backlog {
             self.window = f64::INFINITY;
         }
-        if self.is_paused() {
+        if self.pause.remaining_share > 0.0 {
             self.pause.remaining_share -=
                 elapsed.div_duration_f64(self.compute_pause(limits).max(limits.batch_interval));
         }
@@ -161,6 +171,7 @@ impl SendWindow {
 
     /// `preceding_cost` is what was in flight when the message of `cost` was sent. `random` is uniform between 0 and 1.
     pub fn record_delivery(&mut self, limits: &Limits, latency: Duration, preceding_cost: f64, cost: f64, random: f64) {
+        self.own_delivered_cost += cost;
         self.min_latency = self.min_latency.min(latency);
         self.drift = self.drift.min(latency - self.get_base_latency());
         // A busy sender is the last node of every message, because its clients take its CPU and its disk too.
@@ -182,6 +193,11 @@ impl SendWindow {
     /// `oldest_age` is the time since the oldest undelivered message was sent. While it exceeds the target, the window is
     /// at its minimum: in an overloaded network, the delivery that would shrink it comes seconds later.
     pub fn get_size(&self, limits: &Limits, oldest_age: Duration) -> f64 {
+        self.compute_latency_size(limits, oldest_age).max(self.compute_proportional_size())
+    }
+
+    /// Returns the size without the proportional part, which a large message raises by its own delivery.
+    fn compute_latency_size(&self, limits: &Limits, oldest_age: Duration) -> f64 {
         let window = if oldest_age > self.compute_target(limits) { 0.0 } else { self.window };
         let light_size = LIGHT_SHARE * self.network_rate * self.compute_target(limits).as_secs_f64();
         window.max(self.compute_min_size(limits)).max(if self.is_light(limits, oldest_age) { light_size } else { 0.0 })
@@ -204,7 +220,7 @@ impl SendWindow {
 
     /// Returns whether the next message waits because the last one was late and larger than the window.
     pub fn is_paused(&self) -> bool {
-        self.pause.remaining_share > 0.0
+        self.pause.remaining_share > 0.0 && self.pause.cost > self.compute_proportional_size()
     }
 
     /// Returns the mean pause that gives messages of the last one's cost the rate of the window.
@@ -214,7 +230,7 @@ impl SendWindow {
             true => MAX_MEAN_PAUSE,
             false => MAX_MEAN_PAUSE.min(UNCONGESTED_PAUSE_FACTOR * target),
         };
-        let excess = self.pause.cost / self.get_size(limits, Duration::ZERO) - 1.0;
+        let excess = self.pause.cost / self.compute_latency_size(limits, Duration::ZERO) - 1.0;
         target.mul_f64(excess.clamp(0.0, max_pause.div_duration_f64(target)))
     }
 
@@ -259,6 +275,10 @@ impl SendWindow {
 
     fn compute_min_size(&self, limits: &Limits) -> f64 {
         self.compute_network_window(limits) / limits.member_count as f64
+    }
+
+    fn compute_proportional_size(&self) -> f64 {
+        MIN_NETWORK_WINDOW * (self.average_own_rate / self.network_rate.max(f64::MIN_POSITIVE)).min(1.0)
     }
 
     fn compute_measured_size(&self, limits: &Limits) -> f64 {
@@ -397,6 +417,18 @@ mod tests {
                 advance_time(&mut sender);
             }
             assert_eq!((sender.now - delivered_at).as_secs(), expected_seconds, "{network_delay_ms} ms, cost {cost}");
+        }
+    }
+
+    #[test]
+    fn late_message_causes_a_pause_only_beside_the_traffic_of_other_senders() {
+        for (other_bytes, is_paused) in [(0, false), (100_000, false), (200_000, true)] {
+            let mut sender = Sender::new();
+            sender.set_delays(CONGESTED_DELAY_MS, 0, true);
+            sender.window.record_delivery(&sender.limits, Duration::from_secs(4), 0.0, 4000.0, 0.5);
+            sender.delivered_bytes += 4000 + other_bytes;
+            sender.set_delays(CONGESTED_DELAY_MS, 0, true);
+            assert_eq!(sender.window.is_paused(), is_paused, "other_bytes {other_bytes}");
         }
     }
 
