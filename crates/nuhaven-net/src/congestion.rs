@@ -9,7 +9,7 @@ use crate::delay::{DelayEstimator, DelaySample};
 
 /// The unit of Cubic's formulas: the segment of the TCP flows that share the link.
 const SEGMENT_SIZE: f64 = 1500.0;
-const MIN_WINDOW: f64 = 2.0 * SEGMENT_SIZE;
+pub const MIN_WINDOW: f64 = 2.0 * SEGMENT_SIZE;
 /// Heavy loss without any queue, as on a weak radio link, reduces the window only to this size, while new bytes pay
 /// for the retransmissions. Behind a policer, a window that is too large loses more than that.
 const MIN_LOSSY_WINDOW: f64 = (32 << 10) as f64;
@@ -113,6 +113,8 @@ pub struct Feedback {
     pub delay: Option<DelaySample>,
     /// Retransmissions have spent more credit than new bytes have earned.
     pub is_loss_excessive: bool,
+    /// The window is spread over more than a round trip, so it limits the session without being in flight.
+    pub is_rate_limited: bool,
 }
 
 impl CongestionWindow {
@@ -149,6 +151,7 @@ impl CongestionWindow {
         (self.size / if self.is_congested() { 16.0 } else { 4.0 }).clamp(MIN_WINDOW, max_bytes) as usize
     }
 
+    /// `round_trip_time` is the time over which the window is spread, here and in [`Self::update_pacing`].
     pub fn handle_feedback(&mut self, now: Duration, round_trip_time: Duration, feedback: &Feedback) {
         feedback.delay.into_iter().for_each(|sample| self.delay.insert_sample(now, sample));
         let max_jitter = MIN_QUEUE_DELAY.max(self.delay.base_round_trip_time / JITTER_DIVISOR);
@@ -165,7 +168,7 @@ impl CongestionWindow {
         } else if now >= self.slow_start_time {
             self.reduction = None;
         }
-        if (feedback.in_flight_bytes as f64) < self.size / 2.0 {
+        if (feedback.in_flight_bytes as f64) < self.size / 2.0 && !feedback.is_rate_limited {
             return;
         }
         let growth_per_window = match &self.reduction {
@@ -207,7 +210,7 @@ impl CongestionWindow {
     }
 
     /// Returns whether the path has ever been congested.
-    fn has_found_limit(&self) -> bool {
+    pub fn has_found_limit(&self) -> bool {
         self.slow_start_base > 0.0
     }
 

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, time::Duration};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::congestion::{CongestionWindow, Feedback, INITIAL_WINDOW, MAX_WINDOW};
+use crate::congestion::{CongestionWindow, Feedback, INITIAL_WINDOW, MAX_WINDOW, MIN_WINDOW};
 use crate::context::{Context, find_earliest};
 use crate::delay::DelaySample;
 use crate::queue::{ENTRY_OVERHEAD, IDLE_CAPACITY, Lane, LaneSet, PeerQueues, shrink_capacity};
@@ -24,7 +24,7 @@ const MAX_STREAM_GAP: Duration = Duration::from_millis(120);
 /// Limits the packets from the oldest unacknowledged one on, and the datagrams in flight. It fits in a `u16`.
 const MAX_ENTRY_COUNT: usize = 16_384;
 /// Retransmissions spend credit, and each new byte earns half a byte. This bounds what false reports can cost.
-const MAX_RETRANSMIT_CREDIT: isize = MAX_WINDOW as isize;
+const MAX_RETRANSMIT_CREDIT: isize = 2 * MAX_WINDOW as isize;
 const INITIAL_RETRANSMIT_CREDIT: isize = 2 * INITIAL_WINDOW as isize;
 /// A session without credit waits until this rate has paid for its retransmission.
 const CREDIT_BYTES_PER_SECOND: f64 = 16_000.0;
@@ -35,6 +35,8 @@ pub struct Sender {
     first_packet_id: u32,
     /// The oldest packet is repaired first, so that packets complete one by one under heavy loss.
     lost_fragments: BinaryHeap<Reverse<Fragment>>,
+    /// The total size of `lost_fragments`.
+    lost_bytes: usize,
     /// The part of the last packet that has not been sent.
     unsent_fragment: Option<Fragment>,
     /// The datagrams in flight, of sequence numbers `first_sequence..`.
@@ -48,6 +50,8 @@ pub struct Sender {
     credit_time: Duration,
     /// Set while pacing or a lack of credit holds datagrams back.
     resume_time: Option<Duration>,
+    /// Pacing has held datagrams back since the last report.
+    was_paced: bool,
     recovered_count: u8,
     next_request_time: Duration,
     bytes_since_request: usize,
@@ -96,6 +100,7 @@ impl Sender {
             packets: VecDeque::new(),
             first_packet_id: 0,
             lost_fragments: BinaryHeap::new(),
+            lost_bytes: 0,
             unsent_fragment: None,
             records: VecDeque::new(),
             first_sequence: 0,
@@ -105,6 +110,7 @@ impl Sender {
             retransmit_credit: INITIAL_RETRANSMIT_CREDIT,
             credit_time: Duration::ZERO,
             resume_time: None,
+            was_paced: false,
             recovered_count: 0,
             next_request_time: Duration::ZERO,
             bytes_since_request: 0,
@@ -123,7 +129,10 @@ impl Sender {
     /// The bytes that may be sent now.
     pub fn get_free_window(&self) -> usize {
         let is_blocked = self.resume_time.is_some() || self.records.len() >= MAX_ENTRY_COUNT;
-        if is_blocked { 0 } else { self.window.size().saturating_sub(self.in_flight_bytes) }
+        // Behind a policer, nearly a whole window can be lost twice before it has shrunk.
+        let max_size = if self.window.has_found_limit() { self.get_free_credit() / 2 } else { MAX_WINDOW };
+        let size = self.window.size().min(max_size.max(MIN_WINDOW as usize));
+        if is_blocked { 0 } else { size.saturating_sub(self.in_flight_bytes) }
     }
 
     /// Returns whether a further packet fits in this buffer and, with its metadata, in the receiver's.
@@ -166,7 +175,7 @@ impl Sender {
             self.stream_gap = if gap <= MAX_STREAM_GAP { gap } else { Duration::ZERO };
         }
         self.tail_probe_time = Some(now + TAIL_PROBE_DELAY + self.stream_gap * 2);
-        self.window.update_pacing(now, round_trip_time);
+        self.window.update_pacing(now, self.compute_window_period(round_trip_time));
     }
 
     /// Fills the next datagram with up to `capacity` bytes of frames: lost fragments first, then packets of `lanes`.
@@ -269,7 +278,10 @@ impl Sender {
                 feedback.lost_count += 1;
                 feedback.lost_bytes += record.wire_size;
                 context.counters.retransmitted_datagrams += 1;
-                self.lost_fragments.extend(fragments.map(Reverse));
+                for fragment in fragments {
+                    self.lost_bytes += fragment.size as usize;
+                    self.lost_fragments.push(Reverse(fragment));
+                }
             } else {
                 feedback.delivered_bytes += record.wire_size;
                 fragments.for_each(|fragment| self.acknowledge_fragment(context, fragment));
@@ -281,8 +293,10 @@ impl Sender {
         if feedback.lost_count > 0 {
             context.record_loss();
         }
-        self.window.handle_feedback(context.now, round_trip_time, &feedback);
-        self.window.update_pacing(context.now, round_trip_time);
+        let period = self.compute_window_period(round_trip_time);
+        feedback.is_rate_limited = std::mem::take(&mut self.was_paced) && period > round_trip_time;
+        self.window.handle_feedback(context.now, period, &feedback);
+        self.window.update_pacing(context.now, period);
         self.update_resume_time(context);
     }
 
@@ -305,11 +319,26 @@ impl Sender {
     pub fn drop_packets(&mut self, context: &mut Context, time: Duration) {
         self.pop_packets(context, |packet| packet.start_time <= time || packet.bytes.is_none());
         self.lost_fragments.retain(|Reverse(fragment)| fragment.packet_id >= self.first_packet_id);
+        self.lost_bytes = self.lost_fragments.iter().map(|Reverse(fragment)| fragment.size as usize).sum();
         self.unsent_fragment.take_if(|fragment| fragment.packet_id < self.first_packet_id);
         if self.packets.is_empty() {
             self.first_sequence = self.next_sequence();
             (self.records, self.lost_fragments, self.in_flight_bytes) = Default::default();
         }
+    }
+
+    /// Returns the credit that will remain once the known losses are repaired.
+    fn get_free_credit(&self) -> usize {
+        (self.retransmit_credit as usize).saturating_sub(self.lost_bytes)
+    }
+
+    /// Returns the time over which the window is spread. A policer has no queue that would lengthen the round trip, so on a
+    /// short path even the smallest window exceeds its rate. The period therefore grows as retransmissions spend the initial
+    /// credit, up to that in which the smallest window has the rate of a session without credit. The cube keeps it below
+    /// most round trips after a single overflow of a queue.
+    fn compute_window_period(&self, round_trip_time: Duration) -> Duration {
+        let spent_share = (1.0 - self.get_free_credit() as f64 / INITIAL_RETRANSMIT_CREDIT as f64).max(0.0);
+        round_trip_time.max(Duration::from_secs_f64(spent_share.powi(3) * MIN_WINDOW / CREDIT_BYTES_PER_SECOND))
     }
 
     fn get_packet(&self, fragment: &Fragment) -> &SentPacket {
@@ -319,6 +348,7 @@ impl Sender {
     fn take_lost_fragment(&mut self, now: Duration, max_size: usize) -> Option<Fragment> {
         let (fragment, rest) = self.lost_fragments.pop()?.0.split_at(max_size);
         self.lost_fragments.extend(rest.map(Reverse));
+        self.lost_bytes -= fragment.size as usize;
         self.retransmit_credit -= (fragment.size as usize + ENTRY_OVERHEAD) as isize;
         if self.retransmit_credit < 0 {
             let seconds = -std::mem::take(&mut self.retransmit_credit) as f64 / CREDIT_BYTES_PER_SECOND;
@@ -376,6 +406,7 @@ impl Sender {
 
     fn update_resume_time(&mut self, context: &mut Context) {
         let pacing_time = self.window.get_resume_time();
+        self.was_paced |= pacing_time.is_some();
         context.paced_until = context.paced_until.max(pacing_time.unwrap_or_default());
         self.resume_time = pacing_time.max(Some(self.credit_time)).filter(|time| *time > context.now);
     }

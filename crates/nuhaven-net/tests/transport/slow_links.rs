@@ -168,9 +168,8 @@ fn control_packets_pass_a_slow_modem_within_400_ms_at_the_default_uplink_mbit() 
 
 /// One peer sends six bursts of 2.4 MB through a policer of 4 Mbit/s, which carries each in 4.8 s. Returns the longest
 /// duration of a burst in milliseconds.
-fn measure_bursts_behind_policer(delay_millis: u64) -> u64 {
+fn measure_bursts_behind_policer(delay_millis: u64, bucket_bytes: u32) -> u64 {
     const BYTES_PER_MILLISECOND: u32 = 500;
-    const BUCKET_BYTES: u32 = 65_536;
     let mut network = create_network(1, get_default_uplink_mbit(), delay_millis, 0);
     let token_count = Arc::new(AtomicU32::new(0));
     let policer_token_count = token_count.clone();
@@ -181,26 +180,26 @@ fn measure_bursts_behind_policer(delay_millis: u64) -> u64 {
     });
     let add_tokens = || {
         let count = token_count.load(Ordering::Relaxed) + BYTES_PER_MILLISECOND;
-        token_count.store(count.min(BUCKET_BYTES), Ordering::Relaxed);
+        token_count.store(count.min(bucket_bytes), Ordering::Relaxed);
     };
     let measure_burst = |_| {
-        token_count.store(BUCKET_BYTES, Ordering::Relaxed);
+        token_count.store(bucket_bytes, Ordering::Relaxed);
         network.run_for(3000);
         let burst =
             (0..40).map(|_| ScheduledPacket { send_millis: 0, sender: 1, class: Class::Pull, size: LARGE_SIZE });
         let millis = measure_latencies(&mut network, burst, Class::Pull, add_tokens).pop().unwrap();
-        assert!(millis > 4600, "precondition: the policer applies: {millis} ms");
+        let min_millis = u64::from((2_400_000 - bucket_bytes) / BYTES_PER_MILLISECOND);
+        assert!(millis > min_millis, "precondition: the policer applies: {millis} ms");
         millis
     };
     (0..6).map(measure_burst).max().unwrap()
 }
 
-/// On a short path, the retransmissions spend the session's credit, and it then sends at `CREDIT_BYTES_PER_SECOND`.
+/// On a short path, the smallest window exceeds the policer's rate. A large bucket lets the window outgrow the credit.
 #[test]
-#[should_panic(expected = "known issue X2")]
-fn known_issue_x2_bursts_behind_a_nearby_policer_take_over_twice_the_time_of_its_rate() {
-    const MAX_MILLIS: u64 = 2 * 4800;
-    let [long_path_millis, short_path_millis] = [20, 1].map(measure_bursts_behind_policer);
-    assert!(long_path_millis < MAX_MILLIS, "precondition: long_path_millis {long_path_millis}");
-    assert!(short_path_millis < MAX_MILLIS, "known issue X2: short_path_millis {short_path_millis}");
+fn bursts_behind_a_policer_take_little_more_than_the_time_of_its_rate() {
+    for (delay_millis, bucket_bytes) in [(0, 65_536), (1, 65_536), (20, 65_536), (20, 500_000), (60, 1_000_000)] {
+        let millis = measure_bursts_behind_policer(delay_millis, bucket_bytes);
+        assert!(millis < 4800 * 5 / 4, "delay_millis {delay_millis}, bucket_bytes {bucket_bytes}: {millis} ms");
+    }
 }
