@@ -100,7 +100,7 @@ The [manual](../docs/oracle.md) has the summary.
 | `authenticity` | All records of an id have equal fields and a valid signature under the roster version of the `origin_seq`. An honest sender's message has the size and the links of a request that was not refused. No node holds evidence against an honest key |
 | `consistency` | A `seq` names one id, in all logs and in what an honest node signs. So does an `origin_seq`. An honest sender's update is renumbered only across a steep roster step or a change of its key, after an upgrade or a stall of 60 s, or outside limit 4 |
 | `no_duplicates` | No log and no subscriber has an id twice, or an alias. An update is delivered under one id, and is signed again only after a disk loss or a reported failure |
-| `no_reordering` | A sender's delivered updates form one chain by `prev`. An update that was accepted before another was requested precedes it, unless the other is urgent. No record is `late`, or follows a gap that contains it |
+| `no_reordering` | A sender's delivered updates form one chain by `prev`. An update that was accepted before another was requested precedes it, unless the other is urgent, and this one is routine and has another subject. No record is `late`, or follows a gap that contains it |
 | `causal_order` | Each link and `prev` is earlier in the log, or inside an earlier gap. For a subscriber, a gap over a carrier of that update counts too. A node lists under `links` only what it has delivered |
 | `idempotency` | One data directory answers one key with one id, and never takes `saved` back, except as an unknown outcome if nodes prune. No two ids are `saved` for one key, and a saved id has the request's content |
 | `durability` | A saved update stays in its sender's log, or returns to it. A cursor stays valid unless its node loses its disk or prunes. A delivered message gets 404 only once that node has pruned it |
@@ -112,10 +112,10 @@ The [manual](../docs/oracle.md) has the summary.
 | `liveness` | An update that a reachable node holds, or that its client still requests, is delivered. It fails only after a fault that can cause that failure: pruning excuses only an unknown link, and an unknown outcome after the first request. In the promise check, a member answers unless a fault is listed |
 
 `find_state_prefix` checks an answer about the [current state](../docs/current-state.md) against one sender's updates. A test of `nuhaven-node` applies it to ten nodes under load,
-with a long absence, a power loss, a wiped disk, a restore and damaged files. The simulator and the harness publish no subjects.
+with a long absence, a power loss, a wiped disk, a restore and damaged files. [The fault schedules](state-in-schedules.md) apply it too.
 
 A node is *reachable* while it runs and is connected to a quorum of running honest members of its current roster, each of which is reachable too.
-An equivocator's message has a time limit only while at most 2% of the members are offline. A node whose link is slower than the workload has none.
+An equivocator's message has a time limit only while at most 2% of the members are offline. At a node whose link is slower than the workload, the limit is the end of the workload plus the transfer time of all that the node lacks.
 
 ### Limits
 

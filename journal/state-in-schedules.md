@@ -27,7 +27,24 @@ Attributes come from a generator of their own, so a seed keeps its faults. The m
 None of these was a fault of the product. The next 1,000 found [one](bug-C9-long-queued-update-fails-at-once.md). The totality rule also needed [its old reading](bug-C3-gap-omits-carried-updates.md#checks) of gaps for untrusted keys.
 The rule has not run against release 0.9.0, whose store has another interface.
 
+## Shares, observers and false listings
+
+The first liars omitted entries and invented ids, but listed no replaced entry, so a mutation that let one listing decide an entry was not caught. They now keep every original that they have delivered.
+All of them tell one requester the same lie: no entry, the first update of each subject, all updates, or inverted ids. They serve what they list.
+
+In 30% of the schedules the first roster has 1 to 3 observers, which publish, fail and change roles. In a quarter of those with overlapping faults, one honest sender uses 300 subjects against a share that roster versions move between 64 and 119 entries.
+In half of these, the Byzantine members overflow their share, some with timestamps two hours ahead. A Byzantine sender's entries are compared too, if its chain has not forked.
+
+| New rule | Mutations that it catches |
+|---|---|
+| A sender at its ceiling loses no entry by one clock, and is named if it overflows | The sender's clock alone, the receiver's clock alone, an overflow that names nobody |
+| An honest sender is named only if history may be lost | A sender that ignores its share, a lowered share that lowers the ceiling |
+| `state_full` needs more than the smallest share, and publishes nothing | A share of one entry |
+| The fold, while only the liars and one honest member answer | Each of the two listing thresholds one too low, an omission that ends an entry |
+| An urgent update passes neither its subject nor another urgent one | Each of these |
+
+Seed 173 broke the second rule: an observer that had just restarted named a sender whose latest update was in flight. A node cannot tell that from a stranded update in its first second, so the rule excuses the 6 s after its own return.
+
 ## Not covered
 
-The liars omit entries and invent ids, but list no replaced entry. That is weak: a mutation that let one listing decide an entry was not caught by the scripted test.
-No schedule reaches a sender's share or ceiling, has an observer, or follows the state's stream. Senders that may fork are not compared. The state's work takes no simulated time.
+No schedule follows the state's stream, or combines a full share with a clock jump, which is a known issue. Senders that may fork are not compared. The state's work takes no simulated time.

@@ -26,10 +26,12 @@ pub struct History {
     /// The honest nodes that were observed. A run on several hosts has one history per host.
     pub nodes: Vec<NodeHistory>,
     pub subscribers: Vec<Subscriber>,
-    /// The updates that may pass others. The promise check has the rules for their order.
+    /// The updates that may pass others, except urgent ones and those with their subject.
     pub urgent_updates: HashSet<u32>,
     /// By update. The `id` of each is that index.
     pub subject_updates: HashMap<u32, crate::SubjectUpdate>,
+    /// The delivered messages of Byzantine senders that have a subject. The `id` of each is that of the message.
+    pub byzantine_subject_updates: HashMap<Id, crate::SubjectUpdate>,
     /// Violations that clients noticed directly, such as a wrong payload.
     pub violations: Violations,
     /// When the observation ended.
@@ -160,6 +162,8 @@ pub enum Response {
 pub enum Failure {
     OutcomeUnknown,
     UnknownLink,
+    /// The sender's share of the current state has no room for it.
+    StateFull,
     /// The node may no longer publish with its key.
     Retired,
     /// A client has deleted it, and the node has confirmed that it is never sent.

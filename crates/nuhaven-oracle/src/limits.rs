@@ -7,8 +7,10 @@ use std::time::Duration;
 use crate::reachability::State;
 use crate::{Event, GAP_DEADLINE, Message, NEVER, Reachability, Roster, Schedule, Seq, TOTALITY_LIMIT};
 
-/// A sender whose updates no quorum reports abandons them no earlier than this.
-const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(80);
+/// A sender whose updates no quorum reports abandons them no earlier than this, unless it reports a failure.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_mins(10);
+/// It fails a signed update no earlier than this.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(80);
 /// An accepted update is delivered or fails within this time, even if it depends on a message that cannot spread.
 pub(crate) const SENDER_TIMEOUT: Duration = Duration::from_secs(90);
 /// It fences again, carries what was stable, and renumbers its carriers, after this time.
@@ -160,10 +162,12 @@ impl Limits {
             || self.iter_strandings_before(end.saturating_sub(STALL_TIMEOUT)).next().is_some()
     }
 
-    /// Whether the delivered updates of `sender` must form one chain in a run that lasts until `end`.
-    pub(crate) fn has_one_chain(&self, sender: usize, end: Duration) -> bool {
+    /// Whether the delivered updates of `sender` must form one chain in a run that lasts until `end`. `has_failure`
+    /// tells that its node may have failed an update, which can still spread.
+    pub(crate) fn has_one_chain(&self, sender: usize, end: Duration, has_failure: bool) -> bool {
+        let timeout = if has_failure { FAILURE_TIMEOUT } else { ABANDONMENT_TIMEOUT };
         self.senders.get(sender).is_some_and(|sender| !sender.may_fork && !sender.is_untrusted)
-            && !self.may_lose_updates_before(end.saturating_sub(ABANDONMENT_TIMEOUT))
+            && !self.may_lose_updates_before(end.saturating_sub(timeout))
     }
 
     fn iter_strandings_before(&self, time: Duration) -> impl Iterator<Item = &Period> {

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use crate::{Event, NEVER, Roster, Schedule, TOTALITY_LIMIT};
 
+/// A roster counts as transferred, from the start, over a connection that lasts this long.
+const ROSTER_TRANSFER_TIME: Duration = Duration::from_secs(1);
+
 /// An interval in which a node is suspended, is no member, or is connected to less than a quorum of honest voters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outage {
@@ -52,12 +55,20 @@ impl Reachability {
             sides: vec![0; node_count],
             cut_links: BTreeSet::new(),
         };
-        state.update_reachability(schedule, &rosters);
+        state.update_reachability(schedule, &rosters, &[]);
         let mut states = vec![state.clone()];
-        for (at, event) in &schedule.events {
+        for (index, (at, event)) in schedule.events.iter().enumerate() {
             state.since = *at;
-            state.apply_event(event, states.len(), &rosters);
-            state.update_reachability(schedule, &rosters);
+            state.apply_event(event, index + 1, &rosters);
+            let has_transfer = state.versions.iter().any(|version| *version < state.latest_version);
+            let later_events = (index + 2..).zip(&schedule.events[index + 1..]);
+            let later_events =
+                later_events.take_while(|(_, (later_at, _))| has_transfer && *later_at < *at + ROSTER_TRANSFER_TIME);
+            let later_states = Vec::from_iter(later_events.scan(state.clone(), |later, (side, (_, event))| {
+                later.apply_event(event, side, &rosters);
+                Some(later.clone())
+            }));
+            state.update_reachability(schedule, &rosters, &later_states);
             states.push(state.clone());
         }
 
@@ -118,8 +129,9 @@ impl State {
         }
     }
 
-    /// Byzantine members count as neither voting nor spreading rosters.
-    fn update_reachability(&mut self, schedule: &Schedule, rosters: &[&Roster]) {
+    /// Byzantine members count as neither voting nor spreading rosters. `later_states` have the connections of the next
+    /// [`ROSTER_TRANSFER_TIME`].
+    fn update_reachability(&mut self, schedule: &Schedule, rosters: &[&Roster], later_states: &[Self]) {
         let latest = rosters[self.latest_version];
         let is_voter = |node: &usize| schedule.is_honest(*node) && self.is_running[*node];
         let voters = Vec::from_iter((0..schedule.node_count()).filter(is_voter));
@@ -134,8 +146,10 @@ impl State {
                 if self.versions[node] == self.latest_version {
                     continue;
                 }
-                let is_source =
-                    |peer: &&usize| self.is_connected(node, **peer) && is_listed(**peer, self.versions[node]);
+                let is_source = |&&peer: &&usize| {
+                    later_states.iter().chain([&*self]).all(|state| state.is_connected(node, peer))
+                        && is_listed(peer, self.versions[node])
+                };
                 let newest = voters.iter().filter(is_source).map(|peer| self.versions[*peer]).max();
                 if let Some(version) = newest.filter(|version| *version > self.versions[node]) {
                     (self.versions[node], has_spread) = (version, true);

@@ -34,7 +34,7 @@ struct Fixture {
     skipped_seq: Option<Seq>,
     /// The node, the messages and the outcome of each stream of one subscriber, from 30 s on.
     streams: Vec<(usize, Vec<usize>, StreamOutcome)>,
-    urgent_update: Option<usize>,
+    urgent_updates: Vec<usize>,
     subject_updates: std::collections::HashMap<u32, SubjectUpdate>,
     /// How many gaps of [`READER`] stand for what it had pruned before its client started.
     pruned_gap_count: usize,
@@ -57,6 +57,10 @@ fn sign_message(id: u8, sender: usize, origin_seq: Seq, update: Option<u32>) -> 
     let (id, links) = (Id([id; 32]), Vec::new());
     let signature = create_key(sender).sign(&id.0).into();
     Message { id, sender, origin_seq, prev: None, links, timestamp_micros: 0, size: 10, update, signature }
+}
+
+fn create_subject_update(update: usize, is_cancel: bool, expires_micros: Option<u64>) -> (u32, SubjectUpdate) {
+    (update as u32, SubjectUpdate { id: update.to_string(), subject: "road".into(), is_cancel, expires_micros })
 }
 
 fn to_record(message: &Message) -> Line {
@@ -86,7 +90,7 @@ impl Fixture {
             logs: vec![log; BYZANTINE],
             skipped_seq: None,
             streams: Vec::new(),
-            urgent_update: None,
+            urgent_updates: Vec::new(),
             subject_updates: Default::default(),
             pruned_gap_count: 0,
             end_ms: 120_000,
@@ -152,7 +156,7 @@ impl Fixture {
         let mut history = History { nodes: self.nodes.clone(), end: to_time(self.end_ms), ..History::default() };
         history.nodes[READER].log.pruned_gap_count = self.pruned_gap_count;
         history.subject_updates = self.subject_updates.clone();
-        history.urgent_updates.extend(self.urgent_update.map(|update| update as u32));
+        history.urgent_updates.extend(self.urgent_updates.iter().map(|update| *update as u32));
         for (node, lines) in history.nodes.iter_mut().zip(&self.logs) {
             for (at, line) in lines.clone() {
                 match line {
@@ -300,10 +304,17 @@ fn sender_has_one_chain_in_the_order_of_acceptance() {
     };
     fixture.assert_mutation(&[NoReordering], |run| delay_first_request(run, 125));
     fixture.assert_mutation(&[], |run| delay_first_request(run, 115));
-    for (urgent_update, expected) in [(FIRST, &[][..]), (SECOND, &[NoReordering])] {
+    for (urgent_updates, updates_with_subject, expected) in [
+        (&[FIRST][..], &[SECOND][..], &[][..]),
+        (&[SECOND], &[], &[NoReordering]),
+        (&[FIRST, SECOND], &[], &[NoReordering]),
+        (&[FIRST], &[FIRST, SECOND], &[NoReordering]),
+    ] {
         fixture.assert_mutation(expected, |run| {
             delay_first_request(run, 125);
-            run.urgent_update = Some(urgent_update);
+            run.urgent_updates = urgent_updates.into();
+            run.subject_updates
+                .extend(updates_with_subject.iter().map(|update| create_subject_update(*update, false, None)));
         });
     }
 }
@@ -562,10 +573,8 @@ fn node_that_claims_to_be_current_has_what_was_stable_five_seconds_earlier() {
 fn state_is_the_fold_of_what_the_log_covers_or_names_the_sender() {
     let mut fixture = Fixture::new();
     fixture.add_gap();
-    let create_update = |update: usize, is_cancel, expires_micros| {
-        (update as u32, SubjectUpdate { id: update.to_string(), subject: "road".into(), is_cancel, expires_micros })
-    };
-    fixture.subject_updates = [create_update(FIRST, false, Some(10)), create_update(SECOND, true, None)].into();
+    fixture.subject_updates =
+        [create_subject_update(FIRST, false, Some(10)), create_subject_update(SECOND, true, None)].into();
     let after_gap = StateAnswer { gap_count: 1, roster_version: 1, ..StateAnswer::default() };
     let with_entry = StateAnswer { entry_ids: vec![fixture.messages[FIRST].id], ..after_gap.clone() };
     let check_answer = |fixture: &Fixture, expected: &[Promise], answer: StateAnswer| {
@@ -579,6 +588,17 @@ fn state_is_the_fold_of_what_the_log_covers_or_names_the_sender() {
     check_answer(&fixture, &[CurrentState], after_gap.clone());
     check_answer(&fixture, &[], StateAnswer { incomplete_senders: vec![0], ..after_gap.clone() });
     check_answer(&fixture, &[], StateAnswer { correct_unix_micros: 10, ..after_gap });
+    for (sender, expected) in [(0, &[CurrentState][..]), (BYZANTINE, &[])] {
+        let answer = StateAnswer { incomplete_senders: vec![sender], roster_version: 1, ..StateAnswer::default() };
+        check_answer(&Fixture::new(), expected, answer);
+    }
+    let mut returning = Fixture::new();
+    returning.add_events(10_000, [Event::Suspend(vec![READER])]);
+    returning.add_events(20_000, [Event::Resume(vec![READER])]);
+    for (at_ms, expected) in [(25_900, &[][..]), (26_100, &[CurrentState])] {
+        let answer = StateAnswer { at: to_time(at_ms), incomplete_senders: vec![0], ..StateAnswer::default() };
+        check_answer(&returning, expected, StateAnswer { roster_version: 1, ..answer });
+    }
     fixture.revoke_members(60_000, &[0]);
     check_answer(&fixture, &[CurrentState], StateAnswer { roster_version: 2, ..with_entry });
 }
@@ -604,4 +624,64 @@ fn node_answers_and_is_ready_within_the_time_limit_of_its_return() {
             fixture.assert_mutation(expected, |run| run.nodes[READER].probes = probes.to_vec());
         }
     }
+}
+
+#[test]
+fn roster_spreads_only_over_a_connection_that_lasts() {
+    for (pause_ms, expected_end_ms) in [(1999, 20_000), (2000, 1000)] {
+        let mut fixture = Fixture::new();
+        fixture.schedule.is_honest.push(true);
+        fixture.add_events(1000, [Event::SignRoster(create_roster(0..=NODE_COUNT)), Event::ApplyRoster(READER)]);
+        fixture.add_events(pause_ms, [Event::Suspend(vec![READER])]);
+        fixture.add_events(20_000, [Event::Resume(vec![READER])]);
+        let outages = Reachability::new(&fixture.schedule).outages;
+        assert_eq!(outages[NODE_COUNT], [Outage { start: Duration::ZERO, end: to_time(expected_end_ms) }]);
+    }
+}
+
+#[test]
+fn link_that_is_slower_than_the_workload_only_postpones_the_deadline() {
+    let mut fixture = Fixture::new();
+    // The 30 bytes need 8.6 s at 70% of this speed.
+    fixture.schedule.downlink_speeds[READER] = 5;
+    fixture.schedule.downlink_speeds[0] = 5;
+    fixture.assert_mutation(&[], |run| run.logs[READER][SECOND].0 = 8500);
+    fixture.assert_mutation(&[TotalityTime], |run| run.logs[READER][SECOND].0 = 8600);
+    fixture.assert_mutation(&[Totality], |run| run.logs[READER].truncate(SECOND));
+    fixture.add_response(SECOND, 300, Response::Saved(fixture.messages[SECOND].id));
+    fixture.assert_mutation(&[Durability], |run| run.logs[0].truncate(SECOND));
+}
+
+#[test]
+fn sender_may_fork_before_ten_minutes_only_after_a_failure() {
+    let mut fixture = Fixture::new();
+    fixture.alter_everywhere(SECOND, |message| message.prev = None);
+    fixture.revoke_members(350, &[2, 3, 4, 6]);
+    fixture.assert_mutation(&[NoReordering], |_| {});
+    fixture.add_response(FIRST, 85_000, Response::Failed(Failure::UnknownLink));
+    fixture.assert_mutation(&[], |_| {});
+    fixture.assert_mutation(&[NoReordering], |run| run.end_ms = 80_000);
+}
+
+#[test]
+fn outbox_id_is_unknown_only_after_a_failure_or_a_loss_since_its_acceptance() {
+    let (mut fixture, outbox_id) = (Fixture::new(), Id([7; 32]));
+    fixture.logs.iter_mut().for_each(|log| log.truncate(SECOND));
+    fixture.nodes[0].exchanges[0].response = Response::Queued(outbox_id);
+    let request = &mut fixture.nodes[0].exchanges[1];
+    (request.links, request.response) = (Some(vec![outbox_id]), Response::Failed(Failure::UnknownLink));
+    fixture.assert_mutation(&[Liveness], |run| run.add_events(5, [Event::LoseDisk(0)]));
+    fixture.assert_mutation(&[], |run| run.add_events(50, [Event::LoseDisk(0)]));
+    fixture.assert_mutation(&[], |run| run.add_response(FIRST, 50, Response::Failed(Failure::DeletedMaybeSent)));
+}
+
+#[test]
+fn share_refuses_only_beyond_its_minimum_and_publishes_nothing() {
+    let mut fixture = Fixture::new();
+    fixture.nodes[0].exchanges[1].response = Response::Failed(Failure::StateFull);
+    fixture.assert_mutation(&[Authenticity, Liveness], |_| {});
+    fixture.logs.iter_mut().for_each(|log| log.truncate(SECOND));
+    fixture.subject_updates.extend([create_subject_update(SECOND, false, None)]);
+    fixture.assert_mutation(&[Liveness], |run| run.schedule.updates[SECOND].size = 1 << 20);
+    fixture.assert_mutation(&[], |run| run.schedule.updates[SECOND].size = (1 << 20) + 1);
 }

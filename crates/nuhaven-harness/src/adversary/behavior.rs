@@ -171,13 +171,15 @@ pub enum Behavior {
     ServeTruncated,
     /// Attract pulls and serve only half-zeroed payloads
     ServeZeroed,
+    /// Publish entries beyond the share of the current state
+    OverflowState,
 }
 
 impl Behavior {
     pub const FAMILIES: [Self; 7] =
         [Self::Equivocate, Self::Withhold, Self::Lie, Self::Flood, Self::Drop, Self::Delay, Self::Silent];
-    /// The two parts of `withhold-half`. No family and no random schedule uses them.
-    pub const STANDALONE_ATTACKS: [Self; 2] = [Self::ServeTruncated, Self::ServeZeroed];
+    /// The two parts of `withhold-half`, and the attack that needs a small share. They are in no family.
+    pub const STANDALONE_ATTACKS: [Self; 3] = [Self::ServeTruncated, Self::ServeZeroed, Self::OverflowState];
 
     /// Returns the single attacks that this behavior consists of.
     pub fn list_attacks(self) -> Vec<Self> {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
+use nuhaven_proto::message::{AttributeValues, MAX_PAYLOAD_SIZE};
 use nuhaven_proto::types::{Class, MessageId, MessageRef, Seq, Slot, Transmit};
 use nuhaven_proto::wire::{
     Frame, FrameRequest, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Probe, StreamKind, StreamPosition, TagSize, Target,
@@ -52,6 +52,30 @@ impl Attack for QuotaFlood {
             self.message_count += 1;
             self.byte_count += message.bytes().len() as u64;
             context.counters.increment("quota_messages");
+            context.publish_message(message);
+        }
+    }
+}
+
+/// Publishes twice as many subjects as the smallest ceiling holds, which expire after an hour. A member with an even id signs
+/// timestamps by which they have expired.
+pub struct StateOverflow;
+
+impl Attack for StateOverflow {
+    fn run_round(&mut self, context: &mut Context) {
+        const MESSAGES_PER_ROUND: usize = 4;
+        const SUBJECT_COUNT: u32 = 160;
+        const HOUR_MICROS: u64 = 3_600_000_000;
+        for _ in 0..MESSAGES_PER_ROUND {
+            let (mut draft, subject) =
+                (context.create_draft(16), context.rng.random_range(0..SUBJECT_COUNT).to_string());
+            let cancel = context.rng.random_bool(0.1);
+            let expires_micros = Some(draft.timestamp_micros + HOUR_MICROS);
+            let values = AttributeValues { subject: Some(&subject), cancel, expires_micros, ..Default::default() };
+            draft.content.attributes = values.encode().expect("the subject is valid");
+            draft.timestamp_micros += if context.own_id.index().is_multiple_of(2) { 2 * HOUR_MICROS } else { 0 };
+            let message = context.extend_chain(&draft);
+            context.counters.increment("overflow_messages");
             context.publish_message(message);
         }
     }

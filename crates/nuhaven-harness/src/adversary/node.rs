@@ -127,6 +127,7 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::LieStability => Box::new(fences::FalseStability),
         Behavior::FloodPrepare => Box::new(fences::FenceFlood::new(false)),
         Behavior::FloodAccept => Box::new(fences::FenceFlood::new(true)),
+        Behavior::OverflowState => Box::new(flood::StateOverflow),
         Behavior::DropAll => Box::new(relay::DropAll),
         // The remaining equivocators act through `Equivocations`.
         _ => Box::new(relay::RelayOnly),

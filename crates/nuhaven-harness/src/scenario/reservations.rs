@@ -14,6 +14,14 @@ impl Scenario {
         let share = self.roles[node].usual_traffic as f64 / self.roles.iter().map(get_traffic).sum::<u64>() as f64;
         Some((share * self.budget.bytes_per_second as f64) as u64).filter(|&rate| rate > 0)
     }
+
+    /// Reserves so little for `node` and the Byzantine members that they get the smallest share of the current state, if the
+    /// network has at least six nodes. The others share the rest of the budget equally.
+    pub fn reserve_smallest_shares(&mut self, node: usize) {
+        for (index, role) in self.roles.iter_mut().enumerate() {
+            role.usual_traffic = (index == node || role.behavior.is_some()).into();
+        }
+    }
 }
 
 /// Returns the member of every fifth rank.

@@ -64,6 +64,11 @@ pub enum Action {
     },
     /// Signs a roster that gives the nodes these roles.
     SetRoles(Vec<(usize, Role)>),
+    /// Signs a roster that gives the node this reserved rate, and so another share of the current state.
+    SetReservedRate {
+        node: usize,
+        bytes_per_second: u64,
+    },
     /// Applies the latest roster at the node.
     ApplyRoster {
         node: usize,
@@ -193,6 +198,9 @@ impl Simulation {
             Action::SetRoles(ref roles) => self.sign_roster(|draft| {
                 roles.iter().for_each(|&(node, role)| set_role(&mut draft.members[node], node, role))
             }),
+            Action::SetReservedRate { node, bytes_per_second } => {
+                self.sign_roster(|draft| draft.members[node].reserved_bytes_per_second = Some(bytes_per_second));
+            }
             Action::ApplyRoster { node } => self.apply_rosters(node),
             Action::SpreadRoster => {
                 let available = self.scenario().honest_nodes().find(|node| self.availability.is_available(*node));

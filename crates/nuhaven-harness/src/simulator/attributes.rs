@@ -7,10 +7,12 @@ use rand_chacha::ChaCha8Rng;
 
 use super::environment::Environment;
 use super::time::{to_nanos, to_unix_micros};
-use crate::scenario::derive_seed;
+use crate::scenario::{Publication, derive_seed};
 
 /// Most updates of a sender share this many subjects, so that they replace and cancel each other.
 const REUSED_SUBJECT_COUNT: u32 = 3;
+/// The same for `Options::share_filling_node`.
+const FILLING_SUBJECT_COUNT: u32 = 300;
 
 #[derive(Default)]
 pub struct UpdateAttributes {
@@ -25,9 +27,12 @@ impl UpdateAttributes {
         }
         let seed = derive_seed(environment.scenario.arguments.seed, "attributes", publication.into());
         let mut rng = ChaCha8Rng::from_seed(seed);
-        let due_time = environment.origin + to_nanos(environment.scenario.publications[publication as usize].at);
+        let Publication { at, node, .. } = environment.scenario.publications[publication as usize];
+        let due_time = environment.origin + to_nanos(at);
+        let is_filling = environment.options.share_filling_node == Some(node);
+        let subject_count = if is_filling { FILLING_SUBJECT_COUNT } else { REUSED_SUBJECT_COUNT };
         let subject = match rng.random_bool(0.8) {
-            true => format!("reused/{}", rng.random_range(0..REUSED_SUBJECT_COUNT)),
+            true => format!("reused/{}", rng.random_range(0..subject_count)),
             false => format!("single/{publication}"),
         };
         let expires_micros = rng.random_bool(0.25).then(|| to_unix_micros(due_time) + rng.random_range(0..30_000_000));

@@ -1,10 +1,11 @@
 //! The state that all simulated nodes share.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use nuhaven_oracle::Catalog;
+use nuhaven_oracle::{Catalog, Id, SubjectUpdate};
 use nuhaven_proto::roster::{Member, Role, RosterHistory, SignedRoster};
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::StringPool;
@@ -33,6 +34,8 @@ pub struct Environment {
     pub string_pool: StringPool,
     /// The order of its entries depends on thread timing, so no behavior may depend on an index's value.
     pub catalog: RwLock<Catalog>,
+    /// See [`nuhaven_oracle::History::byzantine_subject_updates`].
+    pub byzantine_subject_updates: RwLock<HashMap<Id, SubjectUpdate>>,
 }
 
 impl Environment {
@@ -64,6 +67,7 @@ impl Environment {
             packet_pool: PacketPool::default(),
             string_pool,
             catalog: RwLock::default(),
+            byzantine_subject_updates: RwLock::default(),
         })
     }
 

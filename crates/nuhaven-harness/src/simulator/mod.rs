@@ -13,6 +13,7 @@ mod cpu;
 mod disk;
 mod environment;
 mod event_loop;
+mod false_listings;
 mod interface;
 mod link;
 mod monitor;

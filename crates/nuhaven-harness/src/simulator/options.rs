@@ -84,6 +84,9 @@ pub struct Options {
     /// Makes the clients delete queued updates, reorder their retries, and cite their own old and unsaved updates.
     #[arg(skip)]
     pub has_irregular_clients: bool,
+    /// The updates of this node have more subjects than the smallest share of the current state holds.
+    #[arg(skip)]
+    pub share_filling_node: Option<usize>,
 }
 
 impl Options {

@@ -129,6 +129,7 @@ impl Simulation {
             self.nodes.into_par_iter().for_each(drop);
         }
         history.catalog = self.environment.catalog.into_inner();
+        history.byzantine_subject_updates = self.environment.byzantine_subject_updates.into_inner();
 
         let scenario = &self.environment.scenario;
         let mut summary =

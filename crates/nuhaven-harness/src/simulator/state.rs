@@ -5,14 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, channel};
 
 use nuhaven_oracle::{Id, Log, StateAnswer};
-use nuhaven_proto::current_state::{Completeness, StateJob, StateJobResult, StateReply};
+use nuhaven_proto::current_state::{StateJob, StateJobResult};
 use nuhaven_proto::engine::{Engine, NodeState};
 use nuhaven_proto::types::{MessageId, MessageRef, Now};
 use nuhaven_store::{CurrentState, EngineStateStore, Filter, ReadError, Reader};
-use rand::RngExt;
-use rand_chacha::ChaCha8Rng;
 
 use super::environment::Environment;
+use super::false_listings::FalseListings;
 use super::node::Node;
 use super::time::{MILLISECOND, Nanos, to_unix_micros};
 use super::verifier::MeteredVerifier;
@@ -32,6 +31,8 @@ pub struct StateService {
     /// The results that the engine has not been told of.
     pub results: Vec<StateJobResult>,
     update_at: Nanos,
+    /// Present at a Byzantine node.
+    false_listings: Option<FalseListings>,
     /// The position, generation and entry count of the last recorded answer.
     recorded_selection: Option<(u64, u64, usize)>,
 }
@@ -53,6 +54,7 @@ impl StateService {
             jobs,
             results,
             update_at: 0,
+            false_listings: None,
             recorded_selection: None,
         }
     }
@@ -65,7 +67,13 @@ impl StateService {
     /// Runs the engine's jobs, and applies the log if that is due. Returns whether it has applied the log.
     fn run_jobs(&mut self, time: Nanos, now: Now) -> Result<bool, ReadError> {
         let jobs = self.jobs.get_mut().expect("no thread locks it").try_iter();
-        self.results.extend(jobs.map(|job| self.engine_state.run_job(job, now.unix_micros)));
+        self.false_listings.iter_mut().for_each(|listings| listings.read_log(&self.reader));
+        self.results.extend(jobs.map(|job| match (job, &self.false_listings) {
+            (StateJob::Answer(request), Some(listings)) => {
+                StateJobResult::Answered(Some(listings.answer_request(&request)))
+            }
+            (job, _) => self.engine_state.run_job(job, now.unix_micros),
+        }));
         if !self.is_woken.swap(false, Ordering::Relaxed) && time < self.update_at {
             return Ok(false);
         }
@@ -74,21 +82,6 @@ impl StateService {
             // The log repairs its damaged messages.
             Err(ReadError::Damaged(_)) => Ok(false),
             result => result.map(|()| true),
-        }
-    }
-
-    /// Makes the listings of a Byzantine member claim to be complete, and omit entries or invent ids.
-    fn falsify_listings(&mut self, rng: &mut ChaCha8Rng) {
-        for result in &mut self.results {
-            let StateJobResult::Answered(Some(StateReply::Listings(listings))) = result else { continue };
-            for listing in listings.iter_mut().flatten() {
-                listing.completeness = Completeness::Complete;
-                match rng.random_range(0..3) {
-                    0 => listing.entries.clear(),
-                    1 => listing.entries.retain(|_| rng.random()),
-                    _ => listing.entries.iter_mut().for_each(|entry| entry.id.0[0] ^= 1),
-                }
-            }
         }
     }
 
@@ -131,11 +124,14 @@ impl Node {
         let Some(process) = &mut self.process else { return };
         let now = process.read_clocks(time, self.clock_offset_micros);
         let Some(service) = &mut process.state_service else { return };
+        if self.client.is_none() {
+            service.false_listings.get_or_insert_default();
+        }
         let result = service.run_jobs(time, now);
         if !service.results.is_empty() {
             process.state.request_iteration(time);
         }
-        let Some(client) = &mut self.client else { return service.falsify_listings(&mut self.rng) };
+        let Some(client) = &mut self.client else { return };
         let engine = process.protocol.engine();
         match result {
             Ok(true) => {

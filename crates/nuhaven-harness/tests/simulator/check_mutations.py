@@ -23,6 +23,9 @@ static MUTATION: std::sync::LazyLock<String> =
 """
 FAULTS_TEST = "simulator::oracle::roster_change_restart_and_disk_loss_under_load_keep_every_promise"
 STATE_TEST = "simulator::oracle::current_state_outlasts_a_fast_clock_and_a_gap"
+SHARE_TEST = "simulator::oracle::honest_sender_stays_complete_while_it_fills_a_changing_share"
+OVERFLOW_TEST = "simulator::oracle::overflowing_sender_is_named_and_one_fast_clock_deletes_no_entry"
+URGENT_TEST = "simulator::oracle::urgent_update_passes_only_routine_updates_with_other_subjects"
 PRUNING_TEST = "simulator::oracle::node_that_returns_after_pruning_has_gaps_only_if_no_member_retains_the_history"
 
 
@@ -271,6 +274,95 @@ MUTATIONS = [
         "true",
         STATE_TEST,
         "CurrentState",
+    ),
+    Mutation(
+        "a sender's clock alone deletes entries at the ceiling",
+        "../../nuhaven-store/src/current/transaction.rs",
+        "header.timestamp_micros().min(notes.delivered_at_micros)",
+        "header.timestamp_micros()",
+        OVERFLOW_TEST,
+        "CurrentState",
+    ),
+    Mutation(
+        "a receiver's clock alone deletes entries at the ceiling",
+        "../../nuhaven-store/src/current/transaction.rs",
+        "header.timestamp_micros().min(notes.delivered_at_micros)",
+        "notes.delivered_at_micros",
+        OVERFLOW_TEST,
+        "CurrentState",
+    ),
+    Mutation(
+        "an overflow names no sender",
+        "../../nuhaven-store/src/current/transaction.rs",
+        "is_refused && !is_excluded",
+        "false",
+        OVERFLOW_TEST,
+        "CurrentState",
+    ),
+    Mutation(
+        "a sender ignores its share",
+        "current_state/own_share.rs",
+        "self.compute_sizes(store, member, change).1.has_outgrown(self.size, self.limit)",
+        "false",
+        SHARE_TEST,
+        "CurrentState",
+    ),
+    Mutation(
+        "a lowered share lowers the ceiling",
+        "current_state/limit.rs",
+        "previous.entry_count.max(share.entry_count)",
+        "share.entry_count",
+        SHARE_TEST,
+        "CurrentState",
+    ),
+    Mutation(
+        "a share is below the minimum",
+        "current_state/limit.rs",
+        "compute_share(TOTAL_SIZE.entry_count).max(MIN_LIMIT.entry_count)",
+        "1",
+        STATE_TEST,
+        "Liveness",
+    ),
+    Mutation(
+        "listing threshold one too low",
+        "current_state/tally.rs",
+        "samples.current().thresholds.feedback_threshold.into()",
+        "usize::from(samples.current().thresholds.feedback_threshold) - 1",
+        STATE_TEST,
+        "CurrentState",
+    ),
+    Mutation(
+        "committee's listing threshold one too low",
+        "current_state/tally.rs",
+        "samples.committee().report_threshold.into()",
+        "usize::from(samples.committee().report_threshold) - 1",
+        STATE_TEST,
+        "CurrentState",
+    ),
+    Mutation(
+        "any omission ends an entry",
+        "current_state/tally.rs",
+        "Count(covering.0 - listed.0, covering.1 - listed.1).has_honest_voter(samples)",
+        "true",
+        STATE_TEST,
+        "CurrentState",
+    ),
+    Mutation(
+        "an urgent update passes its subject",
+        "publisher/outbox.rs",
+        "request.attributes.decode().subject.is_some_and(is_queued)",
+        "false",
+        URGENT_TEST,
+        "NoReordering",
+    ),
+    Mutation(
+        "an urgent update passes urgent ones",
+        "publisher/outbox.rs",
+        "self.queued_urgent.first().copied().filter(may_pass)",
+        "self.queued_urgent.iter().copied().rfind(|&number| "
+        "self.get(number).request().is_some_and(|request| request.attributes.decode().subject.is_none()))",
+        URGENT_TEST,
+        "NoReordering",
     ),
     Mutation(
         "a member does not serve what it retains",

@@ -73,6 +73,14 @@ fn random_schedules_keep_every_promise() {
 }
 
 #[test]
+fn quick_schedules_have_observers_full_shares_and_suspends() {
+    let features = Vec::from_iter((0..QUICK_SCHEDULE_COUNT).flat_map(|seed| Schedule::from_seed(seed.into()).features));
+    for expected in ["observers", "full-share", "overflow-state", "suspend"] {
+        assert!(features.iter().any(|feature| feature == expected), "no schedule has {expected}");
+    }
+}
+
+#[test]
 fn panic_in_a_schedule_becomes_an_error_with_its_seed_and_message() {
     let mut schedule = Schedule::from_seed(3);
     schedule.actions = vec![(std::time::Duration::ZERO, Action::FreeDisk { node: 1000 })];

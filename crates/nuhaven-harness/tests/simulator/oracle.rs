@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::scenario::{Scenario, assign_roles};
 use nuhaven_harness::simulator::{Action, Options, Simulation};
+use nuhaven_oracle::{Failure, Response};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::types::Class;
 use nuhaven_proto::wire;
@@ -16,6 +17,15 @@ use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
 fn start_script(script: Script) -> Simulation {
     let options = Options { monitor: false, subscriber_count: 2, ..script.options.clone() };
     Script { options, ..script }.start()
+}
+
+/// Runs the current state, and gives each Byzantine member `get_behavior(node)`.
+fn start_with_state(script: Script, get_behavior: impl Fn(usize) -> &'static str) -> Simulation {
+    let Script { arguments, options, publications } = script;
+    let roles = assign_roles(&arguments, BYZANTINE.map(|node| (node, get_behavior(node).to_owned())).collect());
+    let mut scenario = Scenario::from_parts(&arguments, roles, publications, Vec::new());
+    options.share_filling_node.into_iter().for_each(|node| scenario.reserve_smallest_shares(node));
+    Simulation::new(scenario, Options { state: true, ..options }).unwrap()
 }
 
 /// Returns the number of gaps.
@@ -90,18 +100,75 @@ fn node_that_returns_after_pruning_has_gaps_only_if_no_member_retains_the_histor
     }
 }
 
-/// The Byzantine members lie in their listings.
+/// The Byzantine members lie in their listings, and at first only one honest listing arrives.
 #[test]
 fn current_state_outlasts_a_fast_clock_and_a_gap() {
     const RETURNING: usize = HONEST.end - 1;
-    let Script { arguments, options, publications } = Script::new().with_load(0..8000, 0..4).with_retention(3000);
-    let roles = assign_roles(&arguments, BYZANTINE.map(|node| (node, "lie-floor".to_owned())).collect());
-    let scenario = Scenario::from_parts(&arguments, roles, publications, Vec::new());
-    let mut simulation = Simulation::new(scenario, Options { state: true, ..options }).unwrap();
+    let mut simulation = start_with_state(Script::new().with_load(0..8000, 0..4).with_retention(3000), |_| "lie-floor");
     simulation.apply_operation_at(1000, Kill, [RETURNING]);
     simulation.apply_at(4000, Action::SetClock { node: 0, offset_micros: 36_000_000_000 });
     simulation.apply_at(6000, Action::SetClock { node: 0, offset_micros: 0 });
     simulation.apply_operation_at(14_000, Restart, [RETURNING]);
-    simulation.run_until_ms(25_000);
+    simulation.set_packet_filter(Some(Box::new(|packet| {
+        let control = (packet.class == Class::Control).then(|| wire::Packet::decode(&packet.bytes)).flatten();
+        !(1..RETURNING).contains(&packet.sender.index()) || !matches!(control, Some(wire::Packet::State(_)))
+    })));
+    simulation.run_until_ms(22_000);
+    simulation.set_packet_filter(None);
+    simulation.run_until_ms(35_000);
     assert!(assert_promises_without_limits(simulation) > 0, "precondition: a node has a gap");
+}
+
+/// The returning node gets the updates of the larger share after the roster that has lowered it.
+#[test]
+fn honest_sender_stays_complete_while_it_fills_a_changing_share() {
+    const SENDER: usize = 0;
+    const RETURNING: usize = HONEST.end - 1;
+    let mut script = Script::new().with_load(0..30_000, SENDER..SENDER + 1);
+    script.options.share_filling_node = Some(SENDER);
+    let mut simulation = start_with_state(script, |_| "silent");
+    simulation.apply_operation_at(1000, Kill, [RETURNING]);
+    // These rates give 110 entries, and then the minimum of 64.
+    for (at_ms, bytes_per_second) in [(10_000, simulation.scenario().budget.bytes_per_second / 4500), (20_000, 1)] {
+        simulation.apply_at(at_ms, Action::SetReservedRate { node: SENDER, bytes_per_second });
+        simulation.apply_action(&Action::SpreadRoster);
+    }
+    simulation.apply_operation_at(22_000, Restart, [RETURNING]);
+    simulation.run_until_ms(30_000);
+    let is_refused = |index| simulation.list_responses(index).contains(&Response::Failed(Failure::StateFull));
+    let has_refusal = (400..600).any(is_refused);
+    assert_promises_without_limits(simulation);
+    assert!(has_refusal, "precondition: the lowered share refuses an update");
+}
+
+/// Either the sender's clock or that of node 0 shows that the entries have expired, but never both.
+#[test]
+fn overflowing_sender_is_named_and_one_fast_clock_deletes_no_entry() {
+    for (sender, offset_micros) in [(BYZANTINE.start, 0), (BYZANTINE.start + 1, 36_000_000_000)] {
+        let mut script = Script::new().with_load(0..8000, 0..4);
+        script.options.share_filling_node = Some(1);
+        let mut simulation = start_with_state(script, |node| if node == sender { "overflow-state" } else { "silent" });
+        simulation.apply_at(0, Action::SetClock { node: 0, offset_micros });
+        simulation.apply_at(12_000, Action::SetClock { node: 0, offset_micros: 0 });
+        simulation.run_until_ms(15_000);
+        let incomplete_senders = simulation.get_state_answer(0).unwrap().incomplete_senders.clone();
+        assert_promises_without_limits(simulation);
+        assert_eq!(incomplete_senders, [sender]);
+    }
+}
+
+/// The sender restarts while it is cut off, so it queues its updates.
+#[test]
+fn urgent_update_passes_only_routine_updates_with_other_subjects() {
+    const SENDER: usize = 0;
+    let mut simulation = start_with_state(Script::new().with_load(1000..16_000, SENDER..SENDER + 1), |_| "silent");
+    for operation in [Partition, Kill, Restart] {
+        simulation.apply_operation_at(500, operation, [SENDER]);
+    }
+    simulation.apply_operation_at(16_000, Heal, []);
+    simulation.run_until_ms(25_000);
+    let publications = simulation.list_deliveries(1).into_iter().filter_map(|message| message.publication);
+    let is_in_order = publications.filter(|index| index % 2 == 1 && index % 5 != 0).is_sorted();
+    assert_promises_without_limits(simulation);
+    assert!(!is_in_order, "precondition: a queued update without links passes another");
 }

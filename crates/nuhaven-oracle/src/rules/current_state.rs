@@ -1,9 +1,13 @@
 //! An answer about the current state is the fold of a prefix of each sender's updates, unless it names that sender.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::Context;
 use crate::{Log, Message, Promise, Seq, StateAnswer, SubjectUpdate, Violations, find_state_prefix};
+
+/// For this long after it has become ready, a node may name a sender whose latest update is still in flight.
+const FIRST_REPORT_TIME: Duration = Duration::from_secs(1);
 
 /// The delivered updates of one sender that have a subject, in its order.
 #[derive(Default)]
@@ -16,7 +20,9 @@ pub(super) fn check_answers(context: &Context, violations: &mut Violations) {
     let senders = list_sender_updates(context);
     for (node, log) in context.history.nodes.iter().flat_map(|node| node.logs().map(|log| (node.node, log))) {
         for answer in &log.state_answers {
-            if let Err(problem) = check_answer(context, &senders, log, answer) {
+            if let Err(problem) =
+                check_answer(context, &senders, log, answer).and(check_incomplete_senders(context, node, answer))
+            {
                 violations.add(
                     Promise::CurrentState,
                     format_args!("at {:.3?}, the state of node {node} {problem}", answer.at),
@@ -26,14 +32,39 @@ pub(super) fn check_answers(context: &Context, violations: &mut Violations) {
     }
 }
 
-/// It omits the senders whose history may fork, because nodes then fold different branches.
+/// Only a gap or a lost disk can take an honest sender's entries from too many members.
+fn check_incomplete_senders(context: &Context, node: usize, answer: &StateAnswer) -> Result<(), String> {
+    let Context { schedule, limits, reachability, .. } = context;
+    let may_lose_entries = schedule.is_pruning
+        || limits.may_lose_updates_before(answer.at)
+        || limits.senders.iter().any(|sender| sender.loses_data);
+    let start = answer.at.saturating_sub(FIRST_REPORT_TIME);
+    let has_just_returned = reachability.outages[node].iter().any(|outage| outage.overlaps(start, answer.at));
+    let is_trusted = |sender: &&usize| !context.get_sender_limits(**sender).is_untrusted;
+    match answer.incomplete_senders.iter().find(is_trusted).filter(|_| !may_lose_entries && !has_just_returned) {
+        Some(sender) => Err(format!("names honest sender {sender} as incomplete, although no history is lost")),
+        None => Ok(()),
+    }
+}
+
+/// It omits the honest senders whose history may fork, and the Byzantine ones whose history has forked, because nodes then
+/// fold different branches.
 fn list_sender_updates(context: &Context) -> BTreeMap<usize, SenderUpdates> {
-    let senders = (0..context.schedule.node_count()).filter(|&sender| context.has_one_chain(sender));
-    let mut senders = BTreeMap::from_iter(senders.map(|sender| (sender, SenderUpdates::default())));
+    let Context { schedule, history, .. } = context;
     let mut messages = Vec::from_iter(context.messages);
     messages.sort_by_key(|message| message.origin_seq);
-    for Message { sender, origin_seq, update, .. } in messages {
-        let change = update.and_then(|update| context.history.subject_updates.get(&update));
+    let has_one_byzantine_chain = |sender: usize| {
+        let mut last_id = None;
+        let mut chain = messages.iter().filter(|message| message.sender == sender).peekable();
+        chain.peek().is_some_and(|first| history.byzantine_subject_updates.contains_key(&first.id))
+            && chain.all(|message| last_id.replace(message.id) == message.prev)
+    };
+    let senders =
+        (0..schedule.node_count()).filter(|&sender| context.has_one_chain(sender) || has_one_byzantine_chain(sender));
+    let mut senders = BTreeMap::from_iter(senders.map(|sender| (sender, SenderUpdates::default())));
+    for Message { id, sender, origin_seq, update, .. } in messages {
+        let change = update.and_then(|update| history.subject_updates.get(&update));
+        let change = change.or(history.byzantine_subject_updates.get(id));
         if let Some((sender, change)) = senders.get_mut(sender).zip(change) {
             sender.seqs.push(*origin_seq);
             sender.updates.push(change.clone());

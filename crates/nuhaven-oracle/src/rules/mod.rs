@@ -12,13 +12,16 @@ mod publishing;
 mod senders;
 mod totality;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use rayon::prelude::*;
 pub use totality::Recovery;
 
-use crate::{History, Limits, Log, Message, NEVER, NodeHistory, Reachability, Schedule, SenderLimits, Violations};
+use crate::{
+    Exchange, Failure, History, Limits, Log, Message, NEVER, NodeHistory, Reachability, Response, Schedule,
+    SenderLimits, Violations,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
@@ -47,6 +50,8 @@ struct Context<'a> {
     first_times: Vec<Duration>,
     /// For each update, its sender's delivered messages in ascending `origin_seq`.
     update_messages: Vec<Vec<u32>>,
+    /// The observed nodes that have failed no update for its dependency or an unknown outcome.
+    nodes_without_failure: HashSet<usize>,
 }
 
 /// Applies every rule that `schedule` leaves in force to `history`.
@@ -111,6 +116,10 @@ impl<'a> Context<'a> {
         update_messages.iter_mut().for_each(|list| list.sort_by_key(|index| messages[*index as usize].origin_seq));
         let resolve_dependencies =
             |message: &Message| message.links.iter().chain(&message.prev).map(|id| catalog.find_index(id)).collect();
+        let is_failure = |exchange: &Exchange| {
+            matches!(exchange.response, Response::Failed(Failure::UnknownLink | Failure::OutcomeUnknown))
+        };
+        let nodes_without_failure = history.nodes.iter().filter(|node| !node.exchanges.iter().any(is_failure));
         let reachability = Reachability::new(schedule);
         Self {
             schedule,
@@ -122,6 +131,7 @@ impl<'a> Context<'a> {
             dependencies: messages.iter().map(resolve_dependencies).collect(),
             first_times,
             update_messages,
+            nodes_without_failure: nodes_without_failure.map(|node| node.node).collect(),
         }
     }
 
@@ -148,6 +158,6 @@ impl<'a> Context<'a> {
     }
 
     fn has_one_chain(&self, sender: usize) -> bool {
-        self.limits.has_one_chain(sender, self.history.end)
+        self.limits.has_one_chain(sender, self.history.end, !self.nodes_without_failure.contains(&sender))
     }
 }

@@ -7,8 +7,20 @@ use super::{Context, Verdict};
 use crate::limits::SENDER_TIMEOUT;
 use crate::{Event, Exchange, Failure, Id, Message, NEVER, NodeHistory, Promise, Response, TOTALITY_LIMIT, Violations};
 
+/// The smallest share of the current state.
+const MIN_SHARE_ENTRY_COUNT: usize = 64;
+const MIN_SHARE_BYTES: u64 = 1 << 20;
+
 /// A time, and the index of an exchange, which orders the requests that a simulated client makes at one time.
 type Instant = (Duration, usize);
+
+/// Updates that none of the set's members may pass. An urgent update may pass those of `All`.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum OrderedSet<'a> {
+    All,
+    Urgent,
+    Subject(&'a str),
+}
 
 struct RequestChecker<'a> {
     context: &'a Context<'a>,
@@ -43,7 +55,7 @@ pub(super) fn check_requests(context: &Context, node: &NodeHistory, is_blocked: 
     };
     for (&update, exchanges) in &exchanges_by_update {
         checker.check_responses(update, exchanges);
-        checker.check_deletion(update, exchanges);
+        checker.check_withdrawal(update, exchanges);
         if context.update_messages[update as usize].is_empty() {
             match checker.find_obligation(exchanges).filter(is_due) {
                 Some(Exchange { end, response, .. }) => {
@@ -126,34 +138,64 @@ impl RequestChecker<'_> {
         }
     }
 
-    /// Only a lost or restored disk sends an update that was deleted as never sent.
-    fn check_deletion(&mut self, update: u32, exchanges: &[(usize, &Exchange)]) {
-        let deletion = exchanges.iter().find(|(_, exchange)| exchange.response == Response::Failed(Failure::Deleted));
-        if let Some((_, Exchange { end, .. })) = deletion
+    /// Only a lost or restored disk sends an update that was deleted as never sent, or did not fit the share.
+    fn check_withdrawal(&mut self, update: u32, exchanges: &[(usize, &Exchange)]) {
+        let is_withdrawal = |(_, exchange): &&(_, &Exchange)| {
+            matches!(exchange.response, Response::Failed(Failure::Deleted | Failure::StateFull))
+        };
+        if let Some((_, Exchange { end, response, .. })) = exchanges.iter().find(is_withdrawal)
             && !self.context.update_messages[update as usize].is_empty()
             && !self.has_lost_data(exchanges[0].1.start, NEVER)
         {
+            let node = self.node.node;
             let text =
-                format_args!("node {} deleted update {update} at {end:.3?}, and it is delivered", self.node.node);
+                format_args!("node {node} answered {response:?} for update {update} at {end:.3?}, and it is delivered");
             self.violations.add(Promise::Authenticity, text);
         }
     }
 
     fn may_fail(&self, failure: Failure, at: Duration, exchanges: &[(usize, &Exchange)]) -> bool {
         let (context, limits) = (self.context, self.context.get_sender_limits(self.node.node));
-        let has_links = exchanges.iter().any(|(_, exchange)| exchange.links.iter().flatten().next().is_some());
+        let mut links = exchanges.iter().flat_map(|(_, exchange)| exchange.links.iter().flatten());
         let has_cause = match failure {
             Failure::OutcomeUnknown | Failure::UnknownLink if context.limits.may_lose_updates_before(at) => true,
             // No key has expired before the first request.
             Failure::OutcomeUnknown => {
                 context.schedule.is_pruning && exchanges[0].1.response != Response::Failed(failure)
             }
-            Failure::UnknownLink => context.schedule.is_pruning && has_links,
+            Failure::UnknownLink => return limits.is_untrusted || links.any(|id| self.may_lose_link(*id, at)),
+            Failure::StateFull => return limits.is_untrusted || self.may_exceed_share(at),
             Failure::Deleted | Failure::DeletedMaybeSent => true,
             Failure::Retired => limits.loses_key,
             Failure::Other => false,
         };
         has_cause || limits.is_untrusted || self.has_lost_data(Duration::ZERO, at)
+    }
+
+    /// An outbox id is lost only with its update, or with the data directory that has issued it.
+    fn may_lose_link(&self, id: Id, at: Duration) -> bool {
+        let exchanges = || self.node.exchanges.iter().filter(|exchange| exchange.end <= at);
+        let acceptance = exchanges().find(|exchange| exchange.response == Response::Queued(id));
+        let has_failed = |acceptance: &Exchange| {
+            let mut exchanges = self.node.exchanges.iter().filter(|exchange| exchange.update == acceptance.update);
+            exchanges.any(|exchange| matches!(exchange.response, Response::Failed(_)))
+        };
+        self.context.schedule.is_pruning
+            || acceptance.is_some_and(has_failed)
+            || self.has_lost_data(acceptance.map_or(Duration::ZERO, |acceptance| acceptance.start), at)
+    }
+
+    /// Whether the largest requested updates of all subjects exceed the smallest share.
+    fn may_exceed_share(&self, at: Duration) -> bool {
+        let Context { schedule, history, .. } = self.context;
+        let mut sizes = HashMap::<_, u64>::new();
+        for exchange in self.node.exchanges.iter().filter(|exchange| exchange.start <= at) {
+            if let Some(update) = history.subject_updates.get(&exchange.update).filter(|update| !update.is_cancel) {
+                let size = sizes.entry(&update.subject).or_default();
+                *size = (*size).max(schedule.updates[exchange.update as usize].size.into());
+            }
+        }
+        sizes.len() > MIN_SHARE_ENTRY_COUNT || sizes.values().sum::<u64>() > MIN_SHARE_BYTES
     }
 
     /// The rule for totality covers a saved message that some node has delivered.
@@ -220,7 +262,7 @@ impl RequestChecker<'_> {
         let is_own = |(_, message): &(usize, &Message)| message.sender == node;
         let mut chain = Vec::from_iter(context.messages.iter().enumerate().filter(is_own));
         chain.sort_unstable_by_key(|(_, message)| message.origin_seq);
-        let mut latest_request: Option<(Instant, &Message)> = None;
+        let mut latest_requests = HashMap::<OrderedSet, (Instant, &Message)>::new();
         for (index, message) in chain {
             let Some(update) = context.schedule.find_update(message) else { continue };
             let exchanges = exchanges_by_update.get(&update).map_or(&[][..], Vec::as_slice);
@@ -230,7 +272,12 @@ impl RequestChecker<'_> {
                 self.violations.add(Promise::Authenticity, text);
                 continue;
             }
-            if let Some((requested_at, earlier)) = latest_request
+            let is_urgent = context.history.urgent_updates.contains(&update);
+            let subject =
+                context.history.subject_updates.get(&update).map(|update| OrderedSet::Subject(&update.subject));
+            let sets = [Some(OrderedSet::All), is_urgent.then_some(OrderedSet::Urgent), subject].into_iter().flatten();
+            let latest_request = sets.clone().filter_map(|set| latest_requests.get(&set)).max_by_key(|(at, _)| at);
+            if let Some(&(requested_at, earlier)) = latest_request
                 && context.has_one_chain(node)
                 && self
                     .find_latest_acceptance(exchanges, context.first_times[index])
@@ -239,9 +286,12 @@ impl RequestChecker<'_> {
                 let text = format_args!("{message} follows {earlier}, which was requested after its acceptance");
                 self.violations.add(Promise::NoReordering, text);
             }
-            let requested_at = requests.map(|(rank, request)| (request.start, *rank)).min();
-            if requested_at > latest_request.map(|(at, _)| at) && !context.history.urgent_updates.contains(&update) {
-                latest_request = requested_at.map(|at| (at, message));
+            let requested_at = requests.map(|(rank, request)| (request.start, *rank)).min().unwrap_or_default();
+            for set in sets.skip(is_urgent.into()) {
+                let latest = latest_requests.entry(set).or_insert((requested_at, message));
+                if requested_at > latest.0 {
+                    *latest = (requested_at, message);
+                }
             }
         }
     }

@@ -164,11 +164,18 @@ impl<'a> Totality<'a> {
         let outages = &context.reachability.outages[node];
         let search_time = GAP_DEADLINE * u32::from(context.schedule.is_pruning);
         let mut limits = Vec::new();
+        // A link that is slower than the workload makes its node fall behind until the workload ends.
+        if self.compute_spare_speed(node, Duration::ZERO, context.schedule.duration.max(TOTALITY_LIMIT)) <= 0.0 {
+            let limit = self.compute_drain_limit(node, Duration::ZERO, &times).saturating_add(search_time);
+            limits.push((Outage { start: Duration::ZERO, end: Duration::ZERO }, limit));
+        }
         for (outage_index, outage) in outages.iter().enumerate() {
             let mut limit = TOTALITY_LIMIT + search_time;
             if (log.opened_at..closed_at).contains(&outage.end) {
                 let (backlog_bytes, caught_up_at) = self.measure_backlog(outage.end, &times);
-                limit = self.compute_transfer_limit(node, outage.end, backlog_bytes).saturating_add(search_time);
+                let transfer_limit = self.compute_transfer_limit(node, outage.end, backlog_bytes);
+                limit = transfer_limit.unwrap_or_else(|| self.compute_drain_limit(node, outage.end, &times));
+                limit = limit.saturating_add(search_time);
                 if outages.get(outage_index + 1).is_none_or(|next| caught_up_at <= next.start) {
                     verdict.recoveries.push(Recovery {
                         node,
@@ -181,11 +188,6 @@ impl<'a> Totality<'a> {
             }
             limits.push((*outage, limit));
         }
-        // A link that is slower than the workload makes its node fall behind without a bound.
-        if self.compute_spare_speed(node, Duration::ZERO, context.schedule.duration.max(TOTALITY_LIMIT)) <= 0.0 {
-            return;
-        }
-
         check_readiness(observed, log.opened_at..closed_at, &limits, verdict);
 
         let saved_ids =
@@ -234,9 +236,20 @@ impl<'a> Totality<'a> {
         (backlog_bytes, caught_up_at)
     }
 
-    fn compute_transfer_limit(&self, node: usize, returned_at: Duration, backlog_bytes: u64) -> Duration {
+    /// Returns `None` if the workload leaves no speed for the backlog.
+    fn compute_transfer_limit(&self, node: usize, returned_at: Duration, backlog_bytes: u64) -> Option<Duration> {
         let speed = CATCH_UP_EFFICIENCY * self.compute_spare_speed(node, returned_at, TOTALITY_LIMIT);
-        Duration::try_from_secs_f64(backlog_bytes as f64 / speed).unwrap_or(NEVER).max(TOTALITY_LIMIT)
+        Some(Duration::try_from_secs_f64(backlog_bytes as f64 / speed).ok()?.max(TOTALITY_LIMIT))
+    }
+
+    /// Returns the time from `start` to the end of the workload, plus the transfer time of all that the node lacks at `start`.
+    fn compute_drain_limit(&self, node: usize, start: Duration, times: &[Duration]) -> Duration {
+        let Context { schedule, messages, .. } = self.context;
+        let missing = messages.iter().zip(times).filter(|(_, time)| **time > start);
+        let missing_bytes = missing.map(|(message, _)| u64::from(message.size)).sum();
+        let end = schedule.updates.iter().map(|update| update.at).fold(schedule.duration.max(start), Duration::max);
+        let transfer_limit = self.compute_transfer_limit(node, end + Duration::from_nanos(1), missing_bytes);
+        transfer_limit.map_or(NEVER, |limit| end - start + limit)
     }
 
     /// Returns the bytes per second that the workload leaves on the downlink of `node` during `window` from `start`.

@@ -4,8 +4,8 @@ mod publisher;
 
 use std::time::Duration;
 
-use nuhaven_oracle::{Id, Log, NEVER, NodeHistory, SignedMessage};
-use nuhaven_proto::message::Header;
+use nuhaven_oracle::{Id, Log, NEVER, NodeHistory, SignedMessage, SubjectUpdate};
+use nuhaven_proto::message::{AttributeValues, Header};
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::MessageId;
 use nuhaven_store::{Cursor, Delivery, Direction, EntryBody, Filter, Follower, ReadError, ReadOptions, Reader};
@@ -189,5 +189,13 @@ fn intern_original(environment: &Environment, header: &Header) -> u32 {
     let has_same_signature = |index: &u32| catalog.messages()[*index as usize].signature == header.signature();
     let known_index = catalog.find_index(&Id(header.id().0)).filter(has_same_signature);
     drop(catalog);
-    known_index.unwrap_or_else(|| environment.catalog.write().intern(convert_header(header)))
+    known_index.unwrap_or_else(|| {
+        let AttributeValues { subject, cancel: is_cancel, expires_micros, .. } = header.attribute_values();
+        if let Some(subject) = subject.filter(|_| !environment.scenario.is_honest(header.slot().sender.index())) {
+            let id = Id(header.id().0);
+            let update = SubjectUpdate { id: id.to_string(), subject: subject.into(), is_cancel, expires_micros };
+            environment.byzantine_subject_updates.write().insert(id, update);
+        }
+        environment.catalog.write().intern(convert_header(header))
+    })
 }

@@ -313,6 +313,7 @@ impl Publisher {
             UpdateState::Failed(FailureCause::LostLink(_) | FailureCause::UnknownLink(_)) => {
                 (Response::Failed(Failure::UnknownLink), None)
             }
+            UpdateState::Failed(FailureCause::StateFull) => (Response::Failed(Failure::StateFull), None),
             UpdateState::Failed(_) => (Response::Failed(Failure::Other), None),
         };
         self.record_response(call, index, response, next_state);
@@ -341,6 +342,7 @@ impl Publisher {
             PublishError::UnknownLink(id) if call.environment.is_pruning() || OutboxId::parse(*id).is_some() => {
                 (Response::Failed(Failure::UnknownLink), None)
             }
+            PublishError::StateFull { .. } => (Response::Failed(Failure::StateFull), None),
             PublishError::OutcomeUnknown { .. } => (Response::Failed(Failure::OutcomeUnknown), None),
             _ => (Response::Refused, Some(State::Unsent)),
         };

@@ -3,6 +3,8 @@
 //! In the safety phase, faults overlap freely and may leave too few voters for progress. The convergence phase then
 //! ends every fault, except that up to 30% of the members may stay Byzantine or offline.
 
+mod shares;
+
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Schedule, list_clone_actions};
+use super::{Schedule, choose_observers, list_clone_actions};
 use crate::adversary::Behavior;
 use crate::checker::TOTALITY_LIMIT;
 use crate::scenario::{
@@ -24,6 +26,8 @@ use crate::simulator::{Action, DiskSpeed, Options, Throttle, get_value_name};
 const BUDGET: Budget = Budget { messages_per_second: 600, bytes_per_second: 2 << 20 };
 /// The share of the schedules that end their safety phase with a suspended host.
 const SUSPEND_SHARE: f64 = 0.15;
+/// The share of the schedules in which senders reach their limits in the current state.
+const FULL_STATE_SHARE: f64 = 0.25;
 const DAY_MICROS: i64 = 86_400_000_000;
 
 /// A fault together with the action that ends it.
@@ -58,9 +62,11 @@ enum Episode {
 
 struct Generator {
     rng: ChaCha8Rng,
+    /// The voters of the first roster.
     node_count: usize,
-    /// The honest members of the first roster, in random order.
+    /// The honest ones, in random order.
     honest: Vec<usize>,
+    observers: Vec<usize>,
     /// How many more members may be absent in the convergence phase.
     spare_voter_count: usize,
     /// End of the safety phase; this and the other times are in milliseconds.
@@ -88,6 +94,7 @@ pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
         node_count: roles.len(),
         spare_voter_count: honest.len() - get_min_voter_count(roles.len()),
         honest,
+        observers: choose_observers(seed, roles.len()),
         end: rng.random_range(2000..12_000) + 2 * retention_time,
         rng,
         options,
@@ -101,6 +108,16 @@ pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
     }
     generator.add_episode(Episode::OutageBeyondRetention);
     let mut features: Vec<_> = generator.episodes.iter().map(get_value_name).collect();
+    // A fast clock at a full share can delete entries, which is a known issue.
+    let mut share_rng = create_rng(seed, "shares");
+    if share_rng.random_bool(FULL_STATE_SHARE) && !generator.episodes.contains(&Episode::ClockJump) {
+        generator.add_full_share();
+        features.push("full-share".into());
+        if share_rng.random() {
+            let behaviors = roles.iter_mut().filter_map(|role| role.behavior.as_mut());
+            behaviors.for_each(|behavior| *behavior = get_value_name(&Behavior::OverflowState));
+        }
+    }
     features.extend(roles.iter().find_map(|role| role.behavior.clone()));
     // Its own generator leaves the schedules of the other seeds as they are.
     if create_rng(seed, "suspend").random_bool(SUSPEND_SHARE) {
@@ -109,14 +126,17 @@ pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
     }
     features.extend(has_unequal_retention.then(|| "unequal-retention".into()));
     arguments.duration = generator.end as f64 / 1e3;
-    arguments.node_count += generator.options.joining_node_count;
+    arguments.node_count += generator.observers.len() + generator.options.joining_node_count;
+    generator.options.observers.extend(&generator.observers);
     roles.resize(arguments.node_count, roles[generator.honest[0]].clone());
     generator.add_workload();
     generator.add_convergence(&mut features);
 
     let publications = generator.build_publications();
+    let mut scenario = Scenario { budget: BUDGET, ..Scenario::from_parts(&arguments, roles, publications, Vec::new()) };
+    generator.options.share_filling_node.into_iter().for_each(|node| scenario.reserve_smallest_shares(node));
     Schedule {
-        scenario: Scenario { budget: BUDGET, ..Scenario::from_parts(&arguments, roles, publications, Vec::new()) },
+        scenario,
         options: generator.options,
         actions: generator.actions.into_iter().map(|(at, action)| (Duration::from_millis(at), action)).collect(),
         features,
@@ -174,8 +194,11 @@ impl Generator {
         let count = self.rng.random_range(1..=max_count);
         let mut nodes: Vec<_> = self.honest.sample(&mut self.rng, count).copied().collect();
         // The thresholds allow for 1% of the members, rounded up, to lose their votes.
+        let observer = self.observers.choose(&mut self.rng).copied().filter(|_| self.rng.random());
         if matches!(episode, Episode::Wipe | Episode::Rollback | Episode::Fork | Episode::Clone) {
-            nodes = vec![self.honest[0]];
+            nodes = vec![observer.unwrap_or(self.honest[0])];
+        } else {
+            nodes.splice(..0, observer);
         }
         let node = nodes[0];
         let trace = |operation| Action::Trace(operation, nodes.clone());
@@ -270,7 +293,7 @@ impl Generator {
             }
             Episode::Join if self.options.joining_node_count == 0 => {
                 self.options.joining_node_count = 1;
-                self.add_publications_before(end, self.node_count);
+                self.add_publications_before(end, self.node_count + self.observers.len());
                 vec![(start, Action::Join), (start, Action::ApplyRoster { node })]
             }
             Episode::Revocation if !self.episodes.contains(&episode) => {
@@ -314,7 +337,7 @@ impl Generator {
     /// A host sleeps for longer than its proof of being current lasts, and its network returns only after it has resumed.
     /// Unlike in a pause, no datagram waits in its socket. The daemon's clock continues in a suspend.
     fn add_suspend(&mut self) {
-        let node = *self.honest.choose(&mut self.rng).expect("there are honest nodes");
+        let node = *[&self.honest[..], &self.observers].concat().choose(&mut self.rng).expect("there are honest nodes");
         let start = self.rng.random_range(0..self.end);
         let resumed_at = start + TOTALITY_LIMIT.as_millis() as u64 + self.rng.random_range(500..5000);
         let connected_at = resumed_at + self.rng.random_range(0..3000);
@@ -331,7 +354,7 @@ impl Generator {
 
     /// Makes `node` publish so shortly before `at` that its messages are still in flight then.
     fn add_publications_before(&mut self, at: u64, node: usize) {
-        if self.honest.contains(&node) || node == self.node_count {
+        if self.honest.contains(&node) || node >= self.node_count {
             for _ in 0..self.rng.random_range(0..4) {
                 self.publications.push((at.saturating_sub(self.rng.random_range(0..20u64).pow(2)), node));
             }
@@ -368,6 +391,9 @@ impl Generator {
             self.publications
                 .push((self.rng.random_range(0..self.end), self.honest[self.rng.random_range(0..sender_count)]));
         }
+        for &node in self.observers.iter().cycle().take(20) {
+            self.publications.push((self.rng.random_range(0..self.end), node));
+        }
     }
 
     fn add_convergence(&mut self, features: &mut Vec<String>) {
@@ -392,6 +418,7 @@ impl Generator {
             }
             _ => {}
         }
+        restarted.splice(..0, self.observers.iter().copied());
         // After the time limit for catching up has passed in an idle network, nodes must still be able to publish.
         let idle_end = self.end + TOTALITY_LIMIT.as_millis() as u64 + 500;
         self.publications.extend(restarted.iter().take(6).map(|node| (idle_end, *node)));

@@ -18,6 +18,8 @@ use crate::scenario::{Network, Scenario, create_rng};
 const ROSTER_SERIES_SHARE: f64 = 0.35;
 /// The share of the seeds with [`Options::has_irregular_clients`].
 const IRREGULAR_CLIENT_SHARE: f64 = 0.5;
+/// The share of the seeds whose first roster has observers.
+const OBSERVER_SHARE: f64 = 0.3;
 const SUBSCRIBER_COUNT: usize = 2;
 /// It is lower than for other simulations, because a schedule has its own thread pool.
 const MIN_PARALLEL_NODE_COUNT: usize = 25;
@@ -45,6 +47,7 @@ impl Schedule {
         (schedule.options.subscriber_count, schedule.options.state) = (SUBSCRIBER_COUNT, true);
         schedule.options.has_irregular_clients = create_rng(seed, "clients").random_bool(IRREGULAR_CLIENT_SHARE);
         schedule.features.extend(schedule.options.has_irregular_clients.then(|| "irregular-clients".into()));
+        schedule.features.extend(schedule.options.observers.first().map(|_| "observers".into()));
         schedule.actions.sort_by_key(|(at, _)| *at);
         schedule.features.sort_unstable();
         schedule.features.dedup();
@@ -105,6 +108,13 @@ impl Schedule {
         }
         Ok(report)
     }
+}
+
+/// Returns the observers, which follow the `voter_count` voters of the first roster.
+fn choose_observers(seed: u64, voter_count: usize) -> Vec<usize> {
+    let mut rng = create_rng(seed, "observers");
+    let count = if rng.random_bool(OBSERVER_SHARE) { rng.random_range(1..=3) } else { 0 };
+    (voter_count..voter_count + count).collect()
 }
 
 /// Returns the actions with which `node` and a clone of it take turns from `start_ms` to `end_ms`. One of them remains,

@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use nuhaven_proto::roster::Role;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Schedule, list_clone_actions};
+use super::{Schedule, choose_observers, list_clone_actions};
 use crate::checker::TOTALITY_LIMIT;
 use crate::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Rollback, Snapshot, Wipe};
 use crate::scenario::{Network, Publication, Scenario, ScenarioArguments, assign_roles};
@@ -36,9 +37,10 @@ struct Generator {
     settle_ms: u64,
     features: Vec<String>,
     node_count: usize,
-    /// The active members.
+    /// The active voters.
     honest: Vec<usize>,
     byzantine: Vec<usize>,
+    observers: Vec<usize>,
     actions: Vec<(u64, Action)>,
     publications: Vec<Publication>,
 }
@@ -66,7 +68,7 @@ impl Generator {
     fn add_load(&mut self, duration_ms: Range<u64>) {
         let end_ms = self.now_ms + self.rng.random_range(duration_ms);
         while self.now_ms < end_ms {
-            let node = *self.honest.choose(&mut self.rng).unwrap();
+            let node = *self.list_senders().choose(&mut self.rng).unwrap();
             self.add_publication(node, 500, true);
             self.now_ms += self.rng.random_range(1..50);
         }
@@ -76,6 +78,10 @@ impl Generator {
     fn choose_nodes(&mut self, max_count: usize) -> Vec<usize> {
         let count = self.rng.random_range(1..=max_count);
         self.honest[1..].sample(&mut self.rng, count).copied().collect()
+    }
+
+    fn list_senders(&self) -> Vec<usize> {
+        [&self.honest[..], &self.observers].concat()
     }
 
     fn count_members(&self) -> usize {
@@ -94,9 +100,14 @@ impl Generator {
         self.add_action(Action::ApplyRoster { node: OPERATOR_NODE });
     }
 
+    fn set_role(&mut self, node: usize, role: Role) {
+        self.add_action(Action::SetRoles(vec![(node, role)]));
+        self.add_action(Action::ApplyRoster { node: OPERATOR_NODE });
+    }
+
     fn add_roster_change(&mut self) {
         let member_count = self.count_members();
-        match self.rng.random_range(0..7) {
+        match self.rng.random_range(0..if self.observers.is_empty() { 7 } else { 11 }) {
             0 if member_count < 20 => {
                 self.features.push("growth".into());
                 let added_count = self.rng.random_range(1..=member_count / 2);
@@ -128,6 +139,19 @@ impl Generator {
                 self.add_action(Action::RotateKey { node });
                 self.add_action(Action::ApplyRoster { node: OPERATOR_NODE });
             }
+            7 | 8 => {
+                self.features.push("promotion".into());
+                let node = self.observers.remove(0);
+                self.honest.push(node);
+                self.set_role(node, Role::Voter);
+            }
+            9 | 10 if member_count > 5 && 5 * self.byzantine.len() < member_count => {
+                self.features.push("demotion".into());
+                let node = self.choose_nodes(1)[0];
+                self.honest.retain(|other| *other != node);
+                self.observers.push(node);
+                self.set_role(node, Role::Observer);
+            }
             _ => {
                 self.features.push("unchanged-members".into());
                 for _ in 0..self.rng.random_range(1..=20) {
@@ -140,7 +164,8 @@ impl Generator {
 
     /// Makes a member that is publishing lose its disk, return from a backup, or run beside a clone.
     fn add_disk_loss(&mut self) {
-        let node = self.choose_nodes(1)[0];
+        let observer = self.observers.choose(&mut self.rng).copied().filter(|_| self.rng.random());
+        let node = observer.unwrap_or_else(|| self.choose_nodes(1)[0]);
         let to_action = |operation| Action::Trace(operation, vec![node]);
         let (feature, first_actions, last_actions) = match self.rng.random_range(0..3) {
             0 => ("wipe", Vec::new(), vec![Wipe, Restart]),
@@ -166,6 +191,7 @@ impl Generator {
         self.add_load(0..700);
         let faults = [None, None, Some((Kill, Restart)), Some((Pause, Resume)), Some((Partition, Heal))];
         let (fault, mut nodes) = (*faults.choose(&mut self.rng).unwrap(), self.choose_nodes(self.honest.len() / 2));
+        nodes.extend(self.observers.iter().filter(|_| self.rng.random()));
         if let Some((operation, _)) = fault {
             self.add_action(Action::Trace(operation, nodes.clone()));
         }
@@ -184,7 +210,7 @@ impl Generator {
         if disk_loss_step == 1 {
             self.add_disk_loss();
         }
-        nodes.retain(|node| self.honest.contains(node));
+        nodes.retain(|node| self.list_senders().contains(node));
         if let Some((_, operation)) = fault {
             self.add_action(Action::Trace(operation, nodes));
         }
@@ -203,12 +229,14 @@ pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
     let mut features = vec!["roster-series".to_owned()];
     features.extend(max_age.map(|_| "pruning".into()));
     features.extend((honest_count < founder_count).then(|| behavior.into()));
+    let observers = choose_observers(seed, founder_count);
     let mut generator = Generator {
         rng,
         settle_ms: settle_time.as_millis() as u64,
         features,
         now_ms: 0,
-        node_count: founder_count,
+        node_count: founder_count + observers.len(),
+        observers: observers.clone(),
         honest: (0..honest_count).collect(),
         byzantine: (honest_count..founder_count).collect(),
         actions: Vec::new(),
@@ -216,17 +244,19 @@ pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
     };
     (0..generator.rng.random_range(1..=5)).for_each(|_| generator.add_episode());
     generator.add_action(Action::SpreadRoster);
-    generator.honest.clone().into_iter().for_each(|node| generator.add_publication(node, 500, false));
-    let Generator { now_ms, node_count, honest, actions, publications, features, .. } = generator;
+    let healthy_nodes = generator.list_senders();
+    healthy_nodes.iter().for_each(|&node| generator.add_publication(node, 500, false));
+    let Generator { now_ms, node_count, actions, publications, features, .. } = generator;
 
     let duration = now_ms as f64 / 1e3;
     let arguments = ScenarioArguments { node_count, seed, duration, network: Network::Wan, ..Default::default() };
     let roles = assign_roles(&arguments, (honest_count..founder_count).map(|node| (node, behavior.into())).collect());
-    let joining_node_count = node_count - founder_count;
+    let joining_node_count = node_count - founder_count - observers.len();
     let segment_size = max_age.map(|_| 16_384);
     let options = Options {
         monitor: true,
         joining_node_count,
+        observers: observers.into_iter().collect(),
         equivocation_version,
         max_age,
         segment_size,
@@ -237,6 +267,6 @@ pub(super) fn generate_schedule(mut rng: ChaCha8Rng, seed: u64) -> Schedule {
         options,
         actions: actions.into_iter().map(|(at_ms, action)| (Duration::from_millis(at_ms), action)).collect(),
         features,
-        healthy_nodes: honest,
+        healthy_nodes,
     }
 }
