@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot, Wipe};
-use nuhaven_oracle::Response;
+use nuhaven_harness::scenario::Operation::{Kill, Restart, Rollback, Snapshot};
 
-use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases};
+use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS};
 
 const SENDER: usize = 0;
 const ALL_NODES: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
@@ -13,11 +12,11 @@ const ALL_NODES: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 const BACKLOG_COUNT: usize = 2000;
 const MAX_AGE_MS: u64 = 1000;
 /// Exceeds the 10 s for which a sender keeps saved updates in its outbox until it queries their stability.
-const STABILITY_MS: u64 = 15_000;
+pub const STABILITY_MS: u64 = 15_000;
 /// The time for the recovery of all nodes, a fence and a catch-up.
-const RESTORE_TIMEOUT_MS: u64 = 4 * TOTALITY_MS;
+pub const RESTORE_TIMEOUT_MS: u64 = 4 * TOTALITY_MS;
 
-fn has_publication(run: &Run, nodes: &[usize], publication: u32) -> bool {
+pub fn has_publication(run: &Run, nodes: &[usize], publication: u32) -> bool {
     nodes.iter().all(|&node| run.list_publications(node).contains(&publication))
 }
 
@@ -133,33 +132,4 @@ fn state_names_the_sender_whose_updates_only_the_newest_backup_has_pruned() {
             assert_eq!(answer.incomplete_senders, expected, "node {node}, restarted_nodes {restarted_nodes:?}");
         }
     }
-}
-
-/// The only voter saves an update in each of several terms after its backup, and its two observers deliver them. Then
-/// `operation` stops it, and it saves a further update. Returns whether all nodes have the same updates, and none is `late`.
-fn is_only_voter_consistent_with_observers(operation: Operation) -> bool {
-    let (voter, nodes) = (SENDER, &ALL_NODES[..3]);
-    let mut script = Script::new(nodes.len());
-    script.options.observers = nodes[1..].iter().copied().collect();
-    let mut run = script.start_run();
-    for stop_operation in [Snapshot, Kill, Kill, Kill, Kill] {
-        let publication = run.publish_update(voter);
-        run.run_for(STABILITY_MS);
-        assert!(has_publication(&run, nodes, publication), "precondition: the observers have {publication}");
-        run.apply_operations(&[stop_operation, Restart], &[voter]);
-    }
-    run.apply_operations(&[operation, Restart], &[voter]);
-    let next = run.publish_update(voter);
-    run.run_for(2 * STALL_TIMEOUT_MS);
-    assert!(matches!(run.get_response(next), Some(Response::Saved(_))), "precondition: the update is saved");
-    nodes.iter().all(|&node| {
-        run.list_publications(node).into_iter().eq(0..=next)
-            && run.iter_deliveries(node).all(|delivery| !delivery.notes.is_late)
-    })
-}
-
-/// Each restart draws a term ahead of the clock, so the restored voter's own choice is probably below a lost one.
-#[test]
-fn only_voter_regains_its_updates_from_its_observers() {
-    check_cases([Kill, Rollback, Wipe], |operation| assert!(is_only_voter_consistent_with_observers(operation)));
 }

@@ -19,6 +19,7 @@ mod lost_messages;
 #[expect(dead_code, reason = "the node's API tests use the other functions")]
 #[path = "../../../nuhaven-node/tests/api/network.rs"]
 mod network;
+mod only_voter;
 mod partial_partitions;
 mod pending;
 mod prepared_log;

@@ -228,6 +228,7 @@ impl Engine {
         let has_stragglers =
             self.proposer.iter_unanswered().any(|member| self.liveness.has_answered(self.now.monotonic, member));
         if self.has_own_deliveries()
+            && !self.poll_witness_fetch(&count)
             && self.run_publisher(|publisher, context| publisher.poll_prepare(context, &count, has_stragglers))
         {
             let tip = self.run_publisher(|publisher, context| publisher.choose_tip(context, count.highest));
@@ -259,24 +260,28 @@ impl Engine {
             Claim::Slot(voted) if !self.is_own_key_slot(voted) || self.broadcast.frontier().contains(voted.slot) => {
                 return Resolution::Held(None);
             }
-            Claim::Slot(voted) => {
-                let header = self.publisher.find_signed(voted).or(self.broadcast.get_header(voted)).cloned();
-                let read_header = || {
-                    let message =
-                        self.broadcast.is_stored(voted).then(|| self.durability.log().storage.read_message(voted));
-                    Some(message??.header().clone())
-                };
-                match header.or_else(read_header) {
-                    Some(header) => Proposal::from(&header),
-                    None => return Resolution::Missing(Some(voted)),
-                }
-            }
+            Claim::Slot(voted) => match self.read_own_proposal(voted) {
+                Some(proposal) => proposal,
+                None => return Resolution::Missing(Some(voted)),
+            },
         };
         let Some(update) = proposal.update else { return Resolution::Held(Some(proposal)) };
         match self.broadcast.find_missing_original(update) {
             Some(missing) if self.publisher.find_signed(missing).is_none() => Resolution::Missing(Some(missing)),
             _ => Resolution::Held(Some(proposal)),
         }
+    }
+
+    /// Returns the proposal of the undelivered message `voted`, if this node's key has signed it and this node holds it.
+    pub(super) fn read_own_proposal(&mut self, voted: MessageRef) -> Option<Proposal> {
+        if !self.is_own_key_slot(voted) {
+            return None;
+        }
+        if let Some(header) = self.publisher.find_signed(voted).or(self.broadcast.get_header(voted)) {
+            return Some(Proposal::from(header));
+        }
+        let message = self.broadcast.is_stored(voted).then(|| self.durability.log().storage.read_message(voted));
+        Some(Proposal::from(message??.header()))
     }
 
     /// Reads the unrecorded originals up to `tip` that the outbox lacks. Returns `None` if one is damaged.

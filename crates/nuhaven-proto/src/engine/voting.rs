@@ -110,6 +110,7 @@ impl Engine {
                 (VoterInput::Frame(_), None) => continue,
                 (VoterInput::Packet(received_at, packet), voter) => match (*packet, voter) {
                     (Packet::MergedFrame(merged), Some(voter)) => {
+                        let previous = self.subscriptions.get_applied_position(voter);
                         let result = self.subscriptions.handle_merged_frame(
                             voter,
                             &merged,
@@ -124,6 +125,9 @@ impl Engine {
                                 position,
                                 self.subscriptions.get_applied_position(voter),
                             );
+                            if position.stream != previous.stream {
+                                self.handle_stream_change(voter);
+                            }
                         }
                         result
                     }

@@ -64,8 +64,10 @@ pub struct PrepareCount {
     pub unresolved_members: Vec<MemberId>,
     /// The slots that a quorum of the replies name.
     pub common_slots: Vec<MessageRef>,
-    /// How long after the quorum the `Prepare` still waits for the replies of witnesses, or for what they claim.
+    /// How long after the quorum the `Prepare` still waits for the replies of witnesses.
     pub witness_timeout: Duration,
+    /// The claims of the witnesses whose proposals this node lacks.
+    pub witness_claims: BTreeSet<Claim>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -84,6 +86,8 @@ pub struct Proposer {
     quorum: usize,
     /// The observers, if there is only one voter. After its restore, they alone have its lost updates. They promise nothing.
     witnesses: BTreeSet<MemberId>,
+    /// The highest number of held own messages during this request, and since when it is that.
+    witness_progress: Option<(usize, Duration)>,
     /// The request, and the batch that makes it durable.
     request: Option<(SignedRequest, u64)>,
     /// Whether the fence awaits a quorum for the request.
@@ -100,6 +104,16 @@ impl Proposer {
     /// Returns whether the next pulls of this member's missing messages are due.
     pub fn try_start_pulls(&mut self, now: Duration, round_trip_time: Duration) -> bool {
         self.pull_timer.try_fire(now, PULL_INTERVAL + 2 * round_trip_time)
+    }
+
+    pub fn get_only_voter(&self) -> Option<MemberId> {
+        self.members.keys().next().copied().filter(|_| self.members.len() == 1)
+    }
+
+    /// Returns whether `held_count`, the number of undelivered own messages, has grown within [`VOTE_TIMEOUT`].
+    pub fn poll_witness_progress(&mut self, now: Duration, held_count: usize) -> bool {
+        self.witness_progress.take_if(|(count, _)| *count < held_count);
+        now < self.witness_progress.get_or_insert((held_count, now)).1 + VOTE_TIMEOUT
     }
 
     /// An added member or a new key has given no promise, and a reply of a retired key no longer counts.
@@ -132,6 +146,7 @@ impl Proposer {
             }
         }
         self.replies.clear();
+        self.witness_progress = None;
     }
 
     /// Returns the request, and the members to send it to now.
@@ -243,7 +258,7 @@ impl Proposer {
                 }
             }
             if self.witnesses.contains(&member) {
-                count.witness_timeout = count.witness_timeout.max(if is_held { Duration::ZERO } else { VOTE_TIMEOUT });
+                count.witness_claims.extend(iter_claims(reply).filter(|_| !is_held));
                 continue;
             }
             reply_count += 1;
@@ -251,7 +266,7 @@ impl Proposer {
             reply.slots.iter().for_each(|&slot| *slot_counts.entry(slot).or_default() += 1);
         }
         if self.witnesses.iter().any(|witness| self.unanswered.contains_key(witness)) {
-            count.witness_timeout = count.witness_timeout.max(REACHABILITY_TIMEOUT);
+            count.witness_timeout = REACHABILITY_TIMEOUT;
         }
         slot_counts.retain(|_, slot_count| *slot_count >= self.quorum);
         PrepareCount {

@@ -313,6 +313,7 @@ impl Publisher {
         let mut tip = self.skip_second_copies(context, tip, &fetched);
         // The keys of a restored directory can be judged from here on.
         self.tip = Some(tip);
+        fetched.iter().rev().for_each(|original| self.bound_gap(context.log, original.header()));
         match loss {
             Some(loss) => {
                 tip = self.abandon_unstable(context, loss);

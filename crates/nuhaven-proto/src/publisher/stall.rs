@@ -3,6 +3,7 @@
 //! Revocations and disk losses can leave too few holders of what was stable, and members may refuse a carrier that keeps its
 //! `seq`. A stalled sender therefore asks again, and carries from further back. If a dependency is still missing, it gives up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::api::FailureCause;
@@ -10,7 +11,7 @@ use super::phases::{Loss, Phase};
 use super::{Context, Publisher};
 use crate::stability::Subject;
 use crate::timeouts::{ABANDON_TIMEOUT, LOSS_TIMEOUT, STALL_TIMEOUT};
-use crate::types::{MessageRef, Seq};
+use crate::types::{MemberId, MessageRef, Seq, Slot};
 
 /// Measures, on the voting clock, for how long no later update has become stable.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,21 +60,40 @@ impl Publisher {
         }
     }
 
-    /// Fences without waiting for the timeout if a quorum lacks the base of an earlier process, so that the updates up to it
-    /// are carried.
+    /// Asks again for the own deliveries, because the only voter has restarted and may have been restored.
+    pub fn recheck_deliveries(&mut self, context: &mut Context<'_>) {
+        context.stability.clear();
+        (self.stall, self.is_base_confirmed) = (Stall::new(self.voting_time), false);
+        self.query_deliveries(context);
+        self.rechecked_slot = self.queried_slots.first().copied();
+    }
+
+    /// Fences without waiting for the timeout if a quorum lacks the base of an earlier process, or `rechecked_slot`, so that
+    /// the updates up to it are carried.
     fn check_base_refutation(&mut self, context: &mut Context<'_>) {
-        if !self.is_base_confirmed
-            && self.stall.highest_stable.is_none()
-            && !self.stall.is_base_refuted
-            && let Some(base) = self.state.base.slot
-            && context.stability.is_refuted_by_quorum(context.samples, base.slot)
+        self.rechecked_slot.take_if(|&mut slot| context.stability.request(context.now.monotonic, Subject::Slot, slot));
+        let base = self.state.base.slot.filter(|_| !self.is_base_confirmed && self.stall.highest_stable.is_none());
+        if !self.stall.is_base_refuted
+            && let Some(slot) = self.rechecked_slot.or(base.map(|base| base.slot))
+            && context.stability.is_refuted_by_quorum(context.samples, slot)
         {
-            tracing::warn!(?base, "a quorum lacks updates of this node that were stable");
-            self.stall.is_base_refuted = true;
+            tracing::warn!(?slot, "a quorum lacks updates of this node that were stable");
+            (self.stall.is_base_refuted, self.rechecked_slot) = (true, None);
             if !self.is_preparing() {
                 self.start_fence(context);
             }
         }
+    }
+
+    /// Returns the sender of the dependency for which this node's updates have stalled.
+    pub fn get_lost_sender(&self) -> Option<MemberId> {
+        self.stall.lost.map(|(lost, _)| lost.slot.sender)
+    }
+
+    /// Lists the updates of `sender` that the signed updates in the outbox cite.
+    pub fn list_signed_links(&self, sender: MemberId) -> BTreeSet<Slot> {
+        let links = self.outbox.iter_signed(None).flat_map(|(_, header)| header.links());
+        links.map(|link| link.slot).filter(|slot| slot.sender == sender).collect()
     }
 
     /// Returns whether the outbox has saved updates, and the sender of their dependency `lost` can still return and carry it.

@@ -1,0 +1,67 @@
+//! The roster has one voter, so after its restore only the observers, its witnesses, have the updates that it has lost.
+//!
+//! Each observer carries its own updates again, and the voter's fence fetches the voter's. A witness may be hostile, so the
+//! voter records a gap only over an update that its own signature cites.
+
+use super::Engine;
+use crate::fence::{Claim, PrepareCount, Proposal};
+use crate::sample::Voter;
+use crate::types::{MemberId, MessageRef, Slot};
+
+impl Engine {
+    /// `voter` has started a new stream of frames, as it does after each restart.
+    pub(super) fn handle_stream_change(&mut self, voter: Voter) {
+        if self.proposer.get_only_voter() == Some(voter.member) {
+            self.run_publisher(|publisher, context| publisher.recheck_deliveries(context));
+        }
+    }
+
+    /// Returns whether the `Prepare` waits for the messages that witnesses name. Once none arrives any more, it skips the
+    /// missing ancestor of their highest proposal, so that the next count holds that proposal.
+    pub(super) fn poll_witness_fetch(&mut self, count: &PrepareCount) -> bool {
+        if count.witness_claims.is_empty() {
+            return false;
+        }
+        let proposals = count.witness_claims.iter().filter_map(|&claim| match claim {
+            Claim::Slot(voted) => self.read_own_proposal(voted),
+            Claim::Accepted(_) => None,
+        });
+        let highest = proposals.max().filter(|&proposal| Some(proposal) > count.highest);
+        let tip = highest.and_then(|proposal| self.find_adopted_update(proposal));
+        if tip.is_some() {
+            self.broadcast.set_proposal(self.member_id, tip);
+        }
+        if self.proposer.poll_witness_progress(self.now.monotonic, self.broadcast.count_sender_versions(self.member_id))
+        {
+            return true;
+        }
+        tip.and_then(|tip| self.broadcast.find_missing_original(tip)).is_some_and(|missing| {
+            self.publisher.find_signed(missing).is_none() && self.skip_lost_updates(missing.slot)
+        })
+    }
+
+    /// Returns the update of `proposal` if the fence would continue from it.
+    fn find_adopted_update(&mut self, proposal: Proposal) -> Option<MessageRef> {
+        let tip = self.run_publisher(|publisher, context| publisher.choose_tip(context, Some(proposal)));
+        tip.filter(|_| tip == proposal.update)
+    }
+
+    /// Skips the updates that the only voter's stalled updates cite, and that their sender has not carried again.
+    pub(super) fn skip_lost_links(&mut self) {
+        let is_other = |&sender: &MemberId| sender != self.member_id;
+        if self.proposer.get_only_voter() == Some(self.member_id)
+            && let Some(sender) = self.publisher.get_lost_sender().filter(is_other)
+        {
+            self.publisher
+                .list_signed_links(sender)
+                .into_iter()
+                .rev()
+                .for_each(|slot| _ = self.skip_lost_updates(slot));
+        }
+    }
+
+    /// Returns false if `last` is already recorded or skipped.
+    fn skip_lost_updates(&mut self, last: Slot) -> bool {
+        self.broadcast.skip_updates(last).map(|gap| self.append_update_gap(gap)).is_some()
+    }
+}
