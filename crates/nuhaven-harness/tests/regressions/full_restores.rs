@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Rollback, Snapshot};
+use nuhaven_proto::engine::PublishRequest;
 
-use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS};
+use crate::script::{Run, SENDER_TIMEOUT_MS, STALL_TIMEOUT_MS, Script, TOTALITY_MS, create_content};
 
 const SENDER: usize = 0;
 const ALL_NODES: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
@@ -61,24 +62,37 @@ fn sender_publishes_after_all_nodes_are_restored_from_backups_of_one_age() {
     }
 }
 
+fn restore_sender_that_has_pruned_more() -> Run {
+    let script = Script::new(7).with_retention(MAX_AGE_MS, &[]);
+    let run = restore_all_nodes(script, &[&ALL_NODES[1..], &[SENDER]], 3);
+    assert!(run.list_publications(SENDER).is_empty(), "precondition: the sender has pruned its updates");
+    run
+}
+
+#[test]
+fn next_update_is_delivered_although_only_the_newest_backup_has_pruned_its_predecessors() {
+    let mut run = restore_sender_that_has_pruned_more();
+    let request = PublishRequest { may_queue: true, ..create_content("next", &[]).into() };
+    run.publish_request(SENDER, request).unwrap();
+    run.run_for(SENDER_TIMEOUT_MS);
+    assert!(ALL_NODES.iter().all(|&node| run.iter_deliveries(node).count() == 1));
+}
+
 /// Only the sender reports the pruned updates, which is below `feedback_threshold`, so no voter records a gap.
 #[test]
 #[should_panic(expected = "known issue B1")]
-fn known_issue_b1_updates_that_only_the_newest_backup_has_pruned_get_no_gap_and_block_the_next_one() {
-    let script = Script::new(7).with_retention(MAX_AGE_MS, &[]);
-    let mut run = restore_all_nodes(script, &[&ALL_NODES[1..], &[SENDER]], 3);
-    assert!(run.list_publications(SENDER).is_empty(), "precondition: the sender has pruned its updates");
-    let is_delivered = is_next_update_delivered(&mut run, 2 * STALL_TIMEOUT_MS + RESTORE_TIMEOUT_MS);
+fn known_issue_b1_updates_that_only_the_newest_backup_has_pruned_get_no_gap() {
+    let mut run = restore_sender_that_has_pruned_more();
+    run.publish_update(SENDER);
+    run.run_for(2 * STALL_TIMEOUT_MS + RESTORE_TIMEOUT_MS);
     assert!(ALL_NODES.iter().all(|&node| run.is_ready(node)), "precondition: every recovery has ended");
-    let has_gaps = ALL_NODES[1..].iter().all(|&node| !run.list_gaps(node).is_empty());
-    assert!(is_delivered && has_gaps, "known issue B1: is_delivered {is_delivered}, has_gaps {has_gaps}");
+    assert!(ALL_NODES[1..].iter().all(|&node| !run.list_gaps(node).is_empty()), "known issue B1");
 }
 
 /// The holder and the sender report an update as pruned, which gives the others a gap. The holder retains the
 /// next and the sender has pruned it, so neither its id nor a floor over it has two reports.
 #[test]
-#[should_panic(expected = "known issue B2")]
-fn known_issue_b2_update_that_one_backup_retains_and_one_has_pruned_is_neither_delivered_nor_in_a_gap() {
+fn update_that_one_backup_retains_and_one_has_pruned_is_delivered_or_in_a_gap() {
     const HOLDER_MAX_AGE_MS: u64 = 300_000;
     let (holder, other_nodes) = (1, &ALL_NODES[2..]);
     let mut script = Script::new(7).with_retention(MAX_AGE_MS, &[]);
@@ -104,7 +118,8 @@ fn known_issue_b2_update_that_one_backup_retains_and_one_has_pruned_is_neither_d
     let is_decided = |&node: &usize| {
         has_publication(&run, &[node], retained) || run.list_gaps(node).iter().any(|gap| gap.last.seq >= seq)
     };
-    assert!(other_nodes.iter().all(is_decided), "known issue B2");
+    assert!(other_nodes.iter().all(is_decided));
+    assert!(ALL_NODES.iter().all(|&node| run.simulation.get_engine(node).get_status().lag.is_zero()));
 }
 
 /// The voters echo the sender's saved updates only until they promise its next term, so it must carry the rest.

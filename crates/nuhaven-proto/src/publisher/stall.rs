@@ -85,6 +85,11 @@ impl Publisher {
         }
     }
 
+    /// Returns whether a quorum has neither named the base in the fence nor reported it. Its successor could get no echoes.
+    pub(super) fn may_base_be_lost(&self) -> bool {
+        !self.is_base_confirmed && self.unconfirmed_prev.is_some_and(|prev| Some(prev) == self.state.base.slot)
+    }
+
     /// Returns the sender of the dependency for which this node's updates have stalled.
     pub fn get_lost_sender(&self) -> Option<MemberId> {
         self.stall.lost.map(|(lost, _)| lost.slot.sender)
