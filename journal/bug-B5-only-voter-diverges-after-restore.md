@@ -27,11 +27,26 @@ An observer now inverts the nonce, which a sender accepts only from an observer,
 
 **Cost.** While an observer is offline or runs 0.9.0, which does not answer, the only voter signs 2.5 s later after each start.
 
-**What remains.** The fence adopts no more than an echo window of updates, and none that the observers have pruned. An observer that is offline during the fence is not heard. The voter's state then lacks those entries without naming itself.
+## The regression of that fix, and the observers' updates
 
-**A regression, found by a model-labelled tester and still open.** If a lost update cites a lost update of an observer, the fence adopts it, and nothing fetches its link: witnesses name only the voter's own slots.
-New updates then wait for 81 s, until `check_stall` abandons it, in two of two runs. Before, both updates were lost too, and the next was saved after 1 s. The fix stays, because the old divergence was a wrong answer without any link.
+A model-labelled tester found that a lost update which cites a lost update of an observer stalled the voter for 81 s, and was then given up. The fence adopted it, and nothing brought back its link: an idle observer never checked its confirmed base again.
+The voter also regained only what it could fetch in 10 s, about 1,000 updates on real processes, and otherwise none.
 
-## Test
+| Lost update | Now |
+|---|---|
+| An observer's | A new stream of frames shows the voter's restart. The observer then asks for its last delivery again, and carries as in [B4](bug-B4-restored-sender-trusts-its-base.md) if the voter lacks it |
+| The voter's, which a witness serves | The 10 s restart with each arrival. The highest proposal is pinned, so a long fetch discards nothing |
+| The voter's, which no witness serves | A gap, if the `prior` of a regained update names it. The fence adopts the later ones |
+| A link that its observer does not carry | A gap after the stall timeout of 60 s, so the reply is kept |
 
-`only_voter_regains_its_updates_from_its_observers`, after a restart, a restore and a disk loss.
+A gap makes the state name its sender. The voter's own signature proves each such gap, so a hostile observer cannot invent one.
+
+**Rejected: deciding what a witness reports,** and searching the observers as for pruned history. It would also cover offline senders. But a decided message passes no limit and no check of its links, so one hostile observer could keep the only voter recovering for good.
+
+**A wrong guess.** The limit looked like the echo window of 1,024. That is 65,536 in a small roster, and the simulator regained 3,000 updates in the same 10 s.
+
+**What remains.** A lost update that no regained one cites has no gap if its observer is offline or has pruned it, or if it is the voter's last and no witness has it. Only the observer's word shows it. An observer that returns carries its own. The fence adopts at most one echo window, and skips the rest.
+
+## Tests
+
+`only_voter.rs` in the regressions. Without the second fix, all of its tests fail except `only_voter_regains_its_updates_from_its_observers`, which covers the first. `known_issue_b5_*` shows what remains.

@@ -71,7 +71,7 @@ impl Publisher {
         self.stall.lost.is_none()
             && self
                 .get_continuation(context)
-                .filter(|open| open.last_slot.is_some() || !self.may_base_be_lost())
+                .filter(|open| open.last_slot.is_some() || !self.is_base_lost())
                 .is_some_and(|open| self.outbox.iter_signed(open.last_origin_seq).next().is_none())
     }
 

@@ -85,9 +85,9 @@ impl Publisher {
         }
     }
 
-    /// Returns whether a quorum has neither named the base in the fence nor reported it. Its successor could get no echoes.
-    pub(super) fn may_base_be_lost(&self) -> bool {
-        !self.is_base_confirmed && self.unconfirmed_prev.is_some_and(|prev| Some(prev) == self.state.base.slot)
+    /// Returns whether a quorum lacks the base, so that its successor could get no echoes.
+    pub(super) fn is_base_lost(&self) -> bool {
+        self.stall.is_base_refuted && !self.is_base_confirmed
     }
 
     /// Returns the sender of the dependency for which this node's updates have stalled.
