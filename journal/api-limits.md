@@ -32,7 +32,7 @@ freed pages only under later load.
 
 The [manual](../docs/api.md#limits) has the summary.
 
-A client cannot keep others out by holding a resource. One body counts as at most 32 MiB of the buffers, and at most 256 connections may have read nothing for 5 s.
+A client cannot keep others out by holding a resource. One body counts as at most 32 MiB of the buffers, and at most 256 connections may have read nothing for 5 s. While over 128 have, each is closed after 120 s.
 
 | Exhausted | What the node does |
 |---|---|

@@ -14,8 +14,12 @@ use tokio::time::{Instant, sleep};
 
 use super::get_send_queue_size;
 
-/// A connection whose client accepts no response bytes for this long is closed.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Connections whose clients have stopped reading. Each holds a chunk of a stream and a kernel buffer.
+pub const MAX_STALLED_CONNECTIONS: usize = 256;
+/// A connection whose client accepts no response bytes for this long is closed if half of [`MAX_STALLED_CONNECTIONS`] are
+/// in use. It stays open otherwise, because a receiver's kernel reopens its window only after a large part of its buffer is
+/// read, which hides a slow client's progress for minutes.
+const LONG_STALL_TIME: Duration = Duration::from_secs(120);
 const WRITE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const ACKNOWLEDGEMENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A connection that has transferred nothing for this long is stalled. It exceeds the heartbeat interval.
@@ -102,8 +106,8 @@ impl Connection {
         self.close_request.notified().await;
     }
 
-    /// Completes after [`WRITE_TIMEOUT`], or when the client has stopped reading and none of
-    /// `stall_permits` is available. It must share a task with the socket, so that its timer retries a blocked write.
+    /// Completes when the client has stopped reading and too few of `stall_permits` are available: none, or under half after
+    /// [`LONG_STALL_TIME`]. It must share a task with the socket, so that its timer retries a blocked write.
     pub async fn wait_for_stall(&self, stall_permits: &Semaphore) {
         let mut permit = None;
         loop {
@@ -114,7 +118,8 @@ impl Connection {
                 continue;
             }
             permit = permit.or_else(|| stall_permits.try_acquire().ok());
-            if permit.is_none() || stall_time >= WRITE_TIMEOUT {
+            let are_permits_scarce = stall_permits.available_permits() < MAX_STALLED_CONNECTIONS / 2;
+            if permit.is_none() || (are_permits_scarce && stall_time >= LONG_STALL_TIME) {
                 return;
             }
         }
@@ -220,5 +225,26 @@ impl AsyncWrite for TrackedSocket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn is_closed_after_long_stall(available_count: usize) -> bool {
+        let (connection, stall_permits) = (Connection::new(), Semaphore::new(available_count));
+        connection.activity.lock().is_write_blocked = true;
+        connection.activity.lock().last_transfer -= LONG_STALL_TIME;
+        tokio::time::timeout(WRITE_CHECK_INTERVAL * 3 / 2, connection.wait_for_stall(&stall_permits)).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn long_stall_closes_a_connection_only_if_many_others_are_stalled() {
+        let results = tokio::join!(
+            is_closed_after_long_stall(MAX_STALLED_CONNECTIONS),
+            is_closed_after_long_stall(MAX_STALLED_CONNECTIONS / 2)
+        );
+        assert_eq!(results, (false, true));
     }
 }

@@ -10,8 +10,8 @@ use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result};
 use axum::Router;
-use connection::TrackedSocket;
 pub use connection::{Connection, MIN_STALL_TIME, Protection};
+use connection::{MAX_STALLED_CONNECTIONS, TrackedSocket};
 use futures_util::TryFutureExt;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::service::{Service, service_fn};
@@ -33,8 +33,6 @@ const MAX_BUFFER_SIZE: usize = 64 << 10;
 /// Bounds the kernel memory of a client that does not read.
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
-/// Connections whose clients have stopped reading. Each holds a chunk of a stream and a kernel buffer.
-const MAX_STALLED_CONNECTIONS: usize = 256;
 const LISTEN_BACKLOG: i32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The lifetime of a connection that presents no valid token.
