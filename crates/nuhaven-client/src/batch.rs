@@ -1,21 +1,24 @@
 //! Publishing many updates in order, with retries.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
 
 use futures_util::future::join;
 use jiff::Timestamp;
 use nuhaven_proto::message::{MAX_PAYLOAD_SIZE, PayloadEncoding};
 use reqwest::{Method, header::CONTENT_TYPE};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::client::{RESPONSE_TIMEOUT, send_request};
 use crate::publish::{MAX_ATTEMPT_TIMEOUT, compute_retry_delay};
 use crate::stream::wait_for_upload_timeout;
 use crate::types::{BatchAnswer, BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE, MAX_UPLOAD_TIME_PER_BYTE, Receipt};
+use crate::upload::create_tracked_body;
 use crate::{Client, Error, Result, compress_payload, generate_idempotency_key};
 
-/// Holds the largest update. Any request gets only the time that the slowest link needs for this size, because a client
-/// cannot tell a slow upload from a stalled one. A larger one that exceeds it is sent again in smaller parts.
+/// Holds the largest update. After the connection has last taken a part of its body, a request gets the time that the slowest
+/// link needs for this size. Buffers may hide more, so a larger one that exceeds that time is sent again in smaller parts.
 const MIN_REQUEST_SIZE: usize = 96 << 10;
 
 #[derive(Clone, Copy, Debug)]
@@ -144,15 +147,25 @@ impl Client {
     ) -> Result<Vec<BatchAnswer>> {
         let (body_size, silence_timeout) = (body.len(), timeout + RESPONSE_TIMEOUT);
         let (upload_size, start_time) = (body_size.min(MIN_REQUEST_SIZE), Instant::now());
+        let progress = Arc::new(Notify::new());
         let request = self
             .create_request(Method::POST, "/v1/batches")
             .query(&[("timeout_ms", timeout.as_millis().to_string()), ("queue", queue.to_string())])
             .header(CONTENT_TYPE, "application/x-ndjson")
-            .body(body);
+            .body(create_tracked_body(body, progress.clone()));
+        let wait_for_stall = async {
+            loop {
+                tokio::select! {
+                    biased;
+                    () = progress.notified() => {}
+                    result = wait_for_upload_timeout(self, "/v1/token", upload_size, silence_timeout) => break result,
+                }
+            }
+        };
         let response = tokio::select! {
             biased;
             response = async { Ok::<_, Error>(send_request(request).await?.bytes().await?) } => response?,
-            result = wait_for_upload_timeout(self, "/v1/token", upload_size, silence_timeout) => {
+            result = wait_for_stall => {
                 if result.is_ok() && body_size > MIN_REQUEST_SIZE {
                     self.max_request_size.store(MIN_REQUEST_SIZE, Ordering::Relaxed);
                 }

@@ -34,6 +34,7 @@ mod stream;
 mod subscription;
 mod time;
 pub mod types;
+mod upload;
 mod verify;
 
 pub use batch::{BatchError, BatchOptions};
