@@ -107,7 +107,7 @@ Read an entry to learn why Nuhaven works as it does: the problem, the options wi
 
 Each bug has one entry, `bug-ID-title.md`, with its finder, cause, fix, test and cost. The id's letter names the area: R for rosters and keys, U for updates,
 C for the current state, L for the lag, A for alerts, E for clients, O for senders, B for backups,
-M for gaps and stalls, N for the node and its tools, Q for subscribers and the API, V for the console, and P for performance.
+M for gaps and stalls, N for the node and its tools, Q for subscribers and the API, V for the console, X for overload and slow links, and P for performance.
 [known-issues-0.6.0](known-issues-0.6.0.md) says what became of those that release 0.6.0 left open, and [changed-tests-one-id](changed-tests-one-id.md) judges the tests that changed with them.
 [changed-tests-stripes](changed-tests-stripes.md) judges the tests that changed with the stripes, and the fixes of their review. [review-0.9.0](review-0.9.0.md) covers the later changes.
 [cost-of-state-and-lag-fixes](cost-of-state-and-lag-fixes.md) measures the fixes after 0.9.0.
