@@ -63,14 +63,14 @@ pub async fn check_liveness(State(api): State<Arc<Api>>) -> ApiResult<&'static s
     ),
 )]
 pub async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str> {
-    let Json(Status { state, lag_ms, backlog_messages, sample, storage, problems, .. }) =
-        get_status(State(api.clone()), NoQuery).await?;
+    let snapshot = api.handle.get_snapshot().await?;
+    let Status { lag_ms, backlog_messages, sample, storage, problems, .. } = describe_status(&api, &snapshot);
+    let state = snapshot.heartbeat.state;
     if let Some(error) = storage.error {
         return Err(ApiError::from_storage_error(&error));
     }
     // A load balancer and a subscriber then agree on which nodes to use.
     if SubscriptionOptions::default().is_healthy(state, lag_ms) {
-        // An operator who replaces disks in turn must not go on while this node lacks the pruned entries.
         let current_state = api.state.clone();
         if api.reader.lacks_history() && api.handle.read_log(move || current_state.is_fetching()).await {
             return Err(ApiError::new(
@@ -109,7 +109,11 @@ fn describe_status(api: &Api, snapshot: &Snapshot) -> Status {
         member_id: snapshot.member_id.0,
         federation: const_hex::encode(roster.federation.0),
         version: env!("CARGO_PKG_VERSION").to_owned(),
-        state: snapshot.heartbeat.state,
+        state: match snapshot.heartbeat.state {
+            // An operator who replaces disks in turn must not go on while this node lacks the pruned entries.
+            NodeState::Ready if engine.is_fetching_state && api.reader.lacks_history() => NodeState::Recovering,
+            state => state,
+        },
         mode: match engine.mode {
             _ if snapshot.heartbeat.state == NodeState::CutOff => NodeMode::Disconnected,
             _ if snapshot.heartbeat.state == NodeState::Recovering => NodeMode::Recovering,

@@ -35,6 +35,7 @@ mod retries;
 mod revisions;
 mod saved_keys;
 mod stalls;
+mod state_completeness;
 mod streams;
 mod upgrade;
 mod urgent_updates;

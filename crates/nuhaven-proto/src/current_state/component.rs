@@ -35,6 +35,8 @@ pub struct CurrentState {
     fetch: Fetch,
     server: Server,
     lag_timer: Timer,
+    /// The last result of [`Self::poll_fetching`], which takes time linear in the number of senders.
+    is_fetching: bool,
     /// The number of the queued update whose links were last searched, and when.
     link_search: Option<(u64, Duration)>,
 }
@@ -66,6 +68,7 @@ impl CurrentState {
             fetch,
             server,
             lag_timer,
+            is_fetching: true,
             link_search: None,
         }
     }
@@ -84,6 +87,7 @@ impl CurrentState {
     /// `batch` has the record of a gap of `sender`.
     pub fn handle_gap(&mut self, sender: MemberId, batch: u64) {
         self.gap_barrier.raise_batch(batch);
+        self.is_fetching = true;
         if sender == self.member_id {
             self.own_barrier.raise_batch(batch);
             self.own_share.discard_projections();
@@ -98,6 +102,11 @@ impl CurrentState {
     /// Returns whether an id that the store lacks may name an entry that this node has yet to fetch.
     pub fn poll_fetching(&self) -> bool {
         !self.gap_barrier.poll_passed(self.store.as_ref()) || self.store.is_fetching()
+    }
+
+    /// Like [`Self::poll_fetching`] at the last check of the lag, or at a later gap.
+    pub fn is_fetching(&self) -> bool {
+        self.is_fetching
     }
 
     /// Returns whether the queued update `number` may search for its links again.
@@ -192,6 +201,7 @@ impl CurrentState {
         targets: impl Iterator<Item = Slot>,
         recorded: &RecordedUpdates,
     ) {
+        self.is_fetching = self.poll_fetching();
         self.fetch.prefetch.update_cycle(now, lag, targets, recorded);
     }
 

@@ -72,6 +72,8 @@ pub struct Status {
     pub problems: Vec<Problem>,
     /// This node's messages wait for its send window, because the network delivers them slowly.
     pub is_throttled: bool,
+    /// The current state may lack entries that this node has yet to fetch.
+    pub is_fetching_state: bool,
     /// The age of the last proof of being current, or zero while a ready node renews it on schedule.
     pub lag: Duration,
     /// Messages that the sample has delivered and this node has not.

@@ -66,6 +66,10 @@ impl Engine {
         }
     }
 
+    pub(super) fn is_fetching_state(&self) -> bool {
+        self.current_state.as_ref().is_some_and(|state| state.is_fetching())
+    }
+
     pub fn get_status(&self) -> Status {
         let (now, (outbox_messages, outbox_bytes)) = (self.now.monotonic, self.publisher.get_outbox_size());
         let freshness = self.get_freshness();
@@ -74,6 +78,7 @@ impl Engine {
             mode: self.mode(),
             problems: self.list_problems(),
             is_throttled: self.state() == NodeState::Ready && self.publisher.get_send_delay(now) > Some(THROTTLE_DELAY),
+            is_fetching_state: self.is_fetching_state(),
             lag: if self.state() == NodeState::Ready { freshness.get_lag(now) } else { freshness.get_age(now) },
             backlog_messages: self.count_backlog(),
             sample_size: self.sample().len(),

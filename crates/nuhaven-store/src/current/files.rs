@@ -12,6 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_proto::types::{MemberId, Seq};
 use serde::{Deserialize, Serialize};
 
 use super::table::{Change, Table};
@@ -21,6 +22,8 @@ const FORMAT_VERSION: u8 = 1;
 const PREFIX_SIZE: usize = 16;
 /// A file is closed at this size, which bounds one step of a compaction.
 pub const FILE_SIZE: u64 = 8 << 20;
+/// It ends each block while [`Files::is_verified`]. No entry has this slot, so release 0.9.0 reads it as no change.
+const VERIFIED_SLOT: (MemberId, Seq) = (MemberId(0), Seq(0));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EntryLocation {
@@ -143,6 +146,8 @@ pub struct Files {
     pub written_cursor: Cursor,
     pub synced_cursor: Cursor,
     pub has_failed_sync: bool,
+    /// No sender's entries are [unverified](super::table::SenderTable::is_unverified).
+    pub is_verified: bool,
 }
 
 impl Files {
@@ -151,10 +156,8 @@ impl Files {
     pub fn load(file_system: &dyn FileSystem, first_cursor: Cursor) -> Result<(Self, Table), StoreError> {
         let get_number = |(file, size)| if let FileId::State(number) = file { Some((number, size)) } else { None };
         let sizes = file_system.list_files()?.into_iter().filter_map(get_number).collect();
-        let (mut files, mut table) = (
-            Self { sizes, written_cursor: first_cursor, synced_cursor: first_cursor, has_failed_sync: false },
-            Table::default(),
-        );
+        let (written_cursor, synced_cursor, mut table) = (first_cursor, first_cursor, Table::default());
+        let mut files = Self { sizes, written_cursor, synced_cursor, has_failed_sync: false, is_verified: true };
         if !files.replay_files(file_system, &mut table)? {
             tracing::warn!("a file of the current state is damaged or missing; the state is built again");
             files.remove_all(file_system, first_cursor)?;
@@ -171,12 +174,12 @@ impl Files {
         for (&number, size) in &mut self.sizes {
             let (mut offset, is_last) = (0, number == last_number);
             while let Some((end_offset, metadata)) = read_block(file_system, number, offset..*size, is_last)? {
-                let header = apply_metadata(&metadata, table).ok_or_else(|| {
+                let (header, is_verified) = apply_metadata(&metadata, table).ok_or_else(|| {
                     let detail = format!("{} is not in state format {FORMAT_VERSION}", FileId::State(number));
                     std::io::Error::new(ErrorKind::Unsupported, detail)
                 })?;
                 self.written_cursor = Cursor { tag: header.cursor.0, position: header.cursor.1 };
-                (offset, first_number) = (end_offset, Some(header.first_file_number));
+                (offset, first_number, self.is_verified) = (end_offset, Some(header.first_file_number), is_verified);
             }
             if offset < FILE_SIZE.max(*size) && !is_last {
                 return Ok(false);
@@ -193,7 +196,7 @@ impl Files {
 
     pub fn remove_all(&mut self, file_system: &dyn FileSystem, first_cursor: Cursor) -> Result<(), StoreError> {
         self.remove_files_before(file_system, u32::MAX)?;
-        (self.written_cursor, self.synced_cursor) = (first_cursor, first_cursor);
+        (self.written_cursor, self.synced_cursor, self.is_verified) = (first_cursor, first_cursor, true);
         Ok(file_system.sync_directory()?)
     }
 
@@ -241,6 +244,10 @@ impl Files {
             BlockHeader { format_version: FORMAT_VERSION, cursor: (cursor.tag, cursor.position), first_file_number };
         let mut metadata = postcard::to_stdvec(&header).expect("the header has only numbers");
         metadata.extend_from_slice(&block.changes);
+        if self.is_verified {
+            let marker = Change::Remove(VERIFIED_SLOT.0, VERIFIED_SLOT.1);
+            postcard::to_io(&marker, &mut metadata).expect("writing to a Vec cannot fail");
+        }
         let fields =
             [block.data_size, metadata.len() as u32, block.data_hasher.clone().finalize()].map(u32::to_le_bytes);
         let checksum = compute_checksum(fields.as_flattened(), &metadata);
@@ -293,14 +300,16 @@ fn read_block(
     Ok(metadata.filter(|_| !is_torn).map(|metadata| (end_offset, metadata)))
 }
 
-/// Returns `None` for another format.
-fn apply_metadata(metadata: &[u8], table: &mut Table) -> Option<BlockHeader> {
+/// Returns the header and whether the block ends with [`VERIFIED_SLOT`], or `None` for another format.
+fn apply_metadata(metadata: &[u8], table: &mut Table) -> Option<(BlockHeader, bool)> {
     let (header, mut changes) = postcard::take_from_bytes::<BlockHeader>(metadata).ok()?;
     (header.format_version == FORMAT_VERSION).then_some(())?;
+    let mut is_verified = false;
     while !changes.is_empty() {
         let change;
         (change, changes) = postcard::take_from_bytes(changes).ok()?;
+        is_verified = matches!(change, Change::Remove(sender, seq) if (sender, seq) == VERIFIED_SLOT);
         table.apply_change(change);
     }
-    Some(header)
+    Some((header, is_verified))
 }

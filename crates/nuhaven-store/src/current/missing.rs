@@ -25,6 +25,8 @@ pub struct FetchProgress {
     previous_partial: Option<Seq>,
     /// The value of [`Status::last_partial`] after this pass.
     last_partial: Option<Seq>,
+    /// The pass is for unverified entries without a mark. It only adds: the peers' files may be from that release too.
+    is_verification: bool,
     min_end: Seq,
     /// The last record of each subject hash since `min_end` was set. No listing overrides it.
     updated_subjects: HashMap<u128, Seq>,
@@ -46,9 +48,12 @@ pub fn can_have_subject(seq: Seq) -> bool {
 }
 
 impl FetchProgress {
-    /// Returns `None` if `status` has no mark.
-    pub fn new(reader: &Reader, sender: MemberId, status: Status) -> Option<Self> {
-        let (last, min_end) = (status.last_missing.max(status.last_partial)?, get_recorded_end(reader, sender));
+    /// Returns `None` if `table` has no mark, and no unverified entry.
+    pub fn new(reader: &Reader, sender: MemberId, table: &SenderTable) -> Option<Self> {
+        let (status, min_end) = (table.status, get_recorded_end(reader, sender));
+        let is_verification = status == Status::default();
+        let is_unverified = table.is_unverified && can_have_subject(min_end) && !table.is_revoked(min_end);
+        let last = status.last_missing.max(status.last_partial).or(is_unverified.then_some(min_end))?;
         let state = reader.shared.state.read();
         // A member that has skipped the carrier of `min_end` may know only the carrier's slot.
         let last_slot = state.log.frontier.chains_of(sender).next_back().map(|chain| chain.last.seq);
@@ -57,7 +62,15 @@ impl FetchProgress {
         let ends = state.log.recorded.get_chains(sender).iter().map(|chain| chain.last.seq);
         let first = ends.take_while(|&end| end < last && !can_have_subject(end)).last().map_or(0, |end| end.0 + 1);
         let (previous_partial, updated_subjects) = (status.last_partial, HashMap::default());
-        Some(Self { first: Seq(first), last, previous_partial, last_partial: None, min_end, updated_subjects })
+        Some(Self {
+            first: Seq(first),
+            last,
+            previous_partial,
+            last_partial: None,
+            is_verification,
+            min_end,
+            updated_subjects,
+        })
     }
 }
 
@@ -111,7 +124,7 @@ impl Transaction<'_> {
     /// Starts a pass over the sender's marks, if it has any.
     pub fn restart_fetch(&mut self, sender: MemberId) {
         let table = self.table.get_sender(sender);
-        table.fetch = FetchProgress::new(self.reader, sender, table.status);
+        table.fetch = FetchProgress::new(self.reader, sender, table);
     }
 
     /// `last` is the last slot of a gap, or of a chain's pruned records.
@@ -202,6 +215,7 @@ impl Transaction<'_> {
         let has_ended = |entry: &&IndexEntry| {
             let reference = MessageRef { slot: Slot { sender, seq: entry.seq }, id: entry.id };
             !is_partial
+                && !progress.is_verification
                 && entries.binary_search(&reference).is_err()
                 && get_updated_seq(&entry.subject) < Some(entry.seq)
         };
@@ -228,7 +242,7 @@ impl Transaction<'_> {
         }
 
         progress.first = Seq(last.0.saturating_add(1));
-        progress.last_partial = progress.last_partial.max(is_partial.then_some(last));
+        progress.last_partial = progress.last_partial.max((is_partial && !progress.is_verification).then_some(last));
         let status = self.table.get_sender(sender).status;
         if last < progress.last {
             self.table.get_sender(sender).fetch = Some(progress);
@@ -237,6 +251,7 @@ impl Transaction<'_> {
         if progress.last_partial.is_some() && status.last_partial.is_none() {
             tracing::warn!(%sender, "too few members have this sender's pruned updates, so its current state may lack some");
         }
+        self.table.get_sender(sender).is_unverified &= !progress.is_verification;
         self.set_status(sender, Status { last_missing: None, last_partial: progress.last_partial });
         self.restart_fetch(sender);
     }

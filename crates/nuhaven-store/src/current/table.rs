@@ -141,7 +141,9 @@ pub struct SenderTable {
     pub status: Status,
     /// The highest roster version that revokes the sender, or 0.
     pub revoking_version: u16,
-    /// Present while [`Self::status`] has a mark.
+    /// The files are from release 0.9.0, which could lose entries without a mark, and no pass has listed them since.
+    pub is_unverified: bool,
+    /// Present while [`Self::status`] has a mark, or the entries are unverified.
     pub fetch: Option<FetchProgress>,
     /// The last update with a subject that this process has applied.
     pub last_seq: Seq,

@@ -43,12 +43,15 @@ impl Updater {
             table = Default::default();
         }
         let cursor = files.written_cursor;
+        for chain in reader.shared.state.read().log.recorded.chains().filter(|_| !files.is_verified) {
+            table.get_sender(chain.last.sender).is_unverified = true;
+        }
         for (&sender, sender_table) in &mut table.senders {
             let Status { last_missing, last_partial } = &mut sender_table.status;
             for mark in [last_missing, last_partial] {
                 mark.take_if(|seq| !can_have_subject(*seq));
             }
-            sender_table.fetch = FetchProgress::new(reader, sender, sender_table.status);
+            sender_table.fetch = FetchProgress::new(reader, sender, sender_table);
         }
         for last in reader.shared.state.read().log.gap_floors.last_slots().filter(|_| cursor.position > 0) {
             table.get_sender(last.sender).record_gap(last);
@@ -108,6 +111,8 @@ impl Updater {
         let (reader, table) = (&self.reader, &mut *self.reader.shared.current_table.write());
         change(&mut Transaction { table, block: &mut block, reader, ceilings: &self.ceilings });
         (self.cursor, table.position) = (cursor, cursor.position);
+        self.files.is_verified =
+            self.files.is_verified || !table.senders.values().any(|table| table.is_unverified && table.fetch.is_some());
         table.unwritten_block = (!block.is_empty()).then(|| Arc::new(block));
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, anyhow, ensure};
 use futures_util::stream::{FuturesOrdered, FuturesUnordered, Stream, StreamExt};
-use nuhaven_client::types::{Checkpoint, LastSeen, NodeState, SEQ_INDEX_BITS, Status};
+use nuhaven_client::types::{Checkpoint, LastSeen, NodeMode, NodeState, SEQ_INDEX_BITS, Status};
 use nuhaven_client::{Client, Filter, Start, StreamOptions, SubscriptionOptions};
 
 use super::end::LogEnd;
@@ -60,7 +60,7 @@ pub async fn get_start_checkpoint(
 ) -> Result<(Checkpoint, CountedLog)> {
     let read_node = async |client: &Client| {
         let status = client.get_status().await?;
-        if status.state == NodeState::Recovering {
+        if status.mode == NodeMode::Recovering {
             return Ok((status, None));
         }
         loop {
