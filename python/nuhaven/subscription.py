@@ -1,6 +1,5 @@
 """Deliveries from any of several nodes, in causal order, without a gap or a repeat."""
 
-import inspect
 import math
 import os
 import sys
@@ -9,7 +8,7 @@ import time
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from pathlib import Path
-from types import TracebackType
+from types import CodeType, TracebackType
 from typing import Self
 
 import msgspec
@@ -25,21 +24,10 @@ WARNING_INTERVAL_SECONDS = 60
 RECORD_DECODER: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record, strict=False)
 
 
-def _is_interrupted() -> bool:
-    """Return whether the caller runs outside the program's own sequence, which may have stopped within a record."""
-    # The main thread counts as ended while it runs the functions of `atexit`.
-    if sys.exception() is not None or not threading.current_thread().is_alive():
-        return True
-    frame = inspect.currentframe()
-    while frame is not None and (caller := frame.f_back) is not None:
-        # A signal handler is called from the interrupted frame, and gets that frame as an argument.
-        names, varargs_name, _, values = inspect.getargvalues(frame)
-        varargs = values.get(varargs_name or "")
-        arguments = [*map(values.get, names), *(varargs if isinstance(varargs, tuple) else ())]
-        if any(argument is caller for argument in arguments):
-            return True
-        frame = caller
-    return False
+def _get_caller_code() -> CodeType | None:
+    """Return the function that has called the calling method, or None if the interpreter has, as for `atexit`."""
+    frame = sys._getframe(1).f_back
+    return None if frame is None else frame.f_code
 
 
 class Subscription:
@@ -63,6 +51,10 @@ class Subscription:
         self._file = None if checkpoint_file is None else CheckpointFile(Path(checkpoint_file))
         self._process_id = os.getpid()
         self._returned_number = 0
+        # Only these functions can know that a record is finished. Any other may have interrupted its handling.
+        self._owner_codes: dict[int, CodeType] = {}
+        self._thread_id = threading.get_ident()
+        self._add_owner(_get_caller_code())
         self._save_time = 0.0
         self._warning_times: dict[str, float] = {}
         self._native: _native.Subscription | None = None
@@ -91,6 +83,7 @@ class Subscription:
         The previous record then counts as handled. After an exception, the next call continues without a loss.
         """
         native, deadline = self._get_native(), time.monotonic() + timeout
+        self._add_owner(_get_caller_code())
         while True:
             wait_seconds = min(max(deadline - time.monotonic(), 0), SAVE_INTERVAL_SECONDS)
             event = native.poll_event(timedelta(seconds=wait_seconds), self._returned_number)
@@ -117,25 +110,33 @@ class Subscription:
                 self._log_warning(warning, now)
 
     def close(self) -> None:
-        """Save `checkpoint_file` with every record returned so far, and disconnect.
+        """Save `checkpoint_file`, and disconnect.
 
-        The file omits the record that was being handled if an exception is in flight, as in `except` or `finally`, or
-        if a signal handler or `atexit` makes the call.
+        The file covers the last returned record only if no exception is in flight, and the caller is a function that
+        has created or polled this subscription. A signal handler, `atexit` or a callback therefore repeats it.
         """
-        self._close(is_current_handled=not _is_interrupted())
+        self._close(is_current_handled=sys.exception() is None and id(_get_caller_code()) in self._owner_codes)
 
     def __iter__(self) -> Iterator[Record]:
+        self._add_owner(_get_caller_code())
         while (record := self.poll_record()) is not None:
             yield record
 
     def __enter__(self) -> Self:
+        self._thread_id = threading.get_ident()
+        self._add_owner(_get_caller_code())
         return self
 
     def __exit__(
         self, exception_type: type[BaseException] | None, exception: BaseException | None, trace: TracebackType | None
     ) -> None:
-        """After an exception, `checkpoint_file` omits the record that was being handled."""
-        self._close(is_current_handled=exception_type is None)
+        """`checkpoint_file` covers the last returned record only at the normal end of a `with` statement."""
+        self._close(is_current_handled=exception_type is None and id(_get_caller_code()) in self._owner_codes)
+
+    def _add_owner(self, code: CodeType | None) -> None:
+        # A thread pool's worker may also run the `close` that follows a cancellation.
+        if code is not None and threading.get_ident() == self._thread_id:
+            self._owner_codes[id(code)] = code
 
     def _close(self, is_current_handled: bool) -> None:
         native, file, self._native, self._file = self._native, self._file, None, None

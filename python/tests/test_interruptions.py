@@ -1,5 +1,6 @@
 """A checkpoint never passes a record that the program has not handled, whatever interrupts a poll."""
 
+import asyncio
 import contextlib
 import itertools
 import os
@@ -10,6 +11,7 @@ import tempfile
 import unittest
 import warnings
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import FrameType
 from unittest import mock
@@ -150,6 +152,33 @@ class InterruptionTest(unittest.TestCase):
             signal.signal(signal.SIGALRM, handler)
             signal.raise_signal(signal.SIGALRM)
             self.assertEqual(self.read_next_text(), "b")
+
+    def test_only_the_function_that_polls_confirms_the_current_record(self) -> None:
+        async def close_in_callback(subscription: Subscription) -> None:
+            asyncio.get_running_loop().call_soon(subscription.close)
+            await asyncio.sleep(0)
+
+        def close_exit_stack(subscription: Subscription) -> None:
+            stack = contextlib.ExitStack()
+            stack.enter_context(subscription)
+            stack.close()
+
+        for close_subscription in [None, close_exit_stack, lambda opened: asyncio.run(close_in_callback(opened))]:
+            self.checkpoint_file.write_text(self.empty_checkpoint)
+            subscription = self.open_subscription()
+            self.assertEqual(get_text(subscription.poll_record(60)), "a")
+            if close_subscription is None:
+                subscription.close()
+            else:
+                close_subscription(subscription)
+            self.assertEqual(self.read_next_text(), "a" if close_subscription else "b")
+
+    def test_close_in_a_thread_pool_omits_the_current_record(self) -> None:
+        subscription = self.open_subscription()
+        with ThreadPoolExecutor(1) as pool:
+            self.assertEqual(get_text(pool.submit(subscription.poll_record, 60).result()), "a")
+            pool.submit(subscription.close).result()
+        self.assertEqual(self.read_next_text(), "a")
 
     def test_close_at_the_exit_of_the_interpreter_omits_the_current_record(self) -> None:
         program = """
