@@ -261,6 +261,9 @@ fn earlier_of_two_hosts_with_one_key_is_fenced_and_does_not_displace_the_later_o
         problems.iter().any(|problem| problem.kind == "fenced")
     });
     create_request(&network.nodes[0], "refused", "").expect_problem(403, "fenced");
+    let revocation = network.create_second_roster(|draft| draft.members[0].is_revoked = true);
+    let request = network.nodes[0].request(reqwest::Method::PUT, "/v1/roster").body(revocation);
+    request.expect_problem(422, "cannot spread");
     second.wait_for_status("/readyz", 200);
     publish_text(&second, "second host");
     for peer in &mut network.nodes[1..] {

@@ -32,9 +32,9 @@ impl Engine {
         Ok(self.durability.log().request_sync())
     }
 
-    /// Checks that the other members accept this node's key, and so can fetch `signed` from it. That applies to the
-    /// current version and its successor. Peers hold any other version that [`Self::apply_roster`] accepts, or need it
-    /// only to reach the current one.
+    /// Checks that the other members accept this node's key and it is not fenced, so that they can fetch `signed` from it.
+    /// That applies to the current version and its successor. Peers hold any other version that [`Self::apply_roster`]
+    /// accepts, or need it only to reach the current one.
     pub fn check_can_spread(&self, signed: &SignedRoster) -> Result<(), RosterError> {
         let (rosters, version) = (&self.rosters, signed.roster().version);
         if ![signed.hash(), signed.roster().previous_hash].contains(&rosters.current().hash()) {
@@ -42,7 +42,8 @@ impl Engine {
         }
         let has_own_key = |version| self.key_acceptance.is_key_listed(rosters, version);
         let is_key_active = has_own_key(rosters.current_version()) || has_own_key(version - 1);
-        if is_key_active && self.is_own_key_known() { Ok(()) } else { Err(RosterError::UnknownToPeers { version }) }
+        let can_spread = is_key_active && self.is_own_key_known() && !self.publisher.is_displaced();
+        if can_spread { Ok(()) } else { Err(RosterError::UnknownToPeers { version }) }
     }
 
     /// Returns whether this node may offer its roster to members that do not list it. If the federation may not have

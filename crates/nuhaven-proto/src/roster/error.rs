@@ -58,7 +58,8 @@ pub enum RosterError {
     )]
     ContradictedDelivery { name: String, version: u16 },
     #[error(
-        "no member accepts this node's key, so it cannot spread roster version {version}; apply it at another member"
+        "this node is fenced, or no member accepts its key, so it cannot spread roster version {version}; \
+         apply it at another member"
     )]
     UnknownToPeers { version: u16 },
     #[error("every active member is an observer; give at least one the role voter")]
