@@ -78,17 +78,24 @@ pub fn format_entry(delivery: &Delivery) -> Result<String> {
     Ok(format!(
         "{}\n{PAYLOAD_PREFIX}{}",
         format_fields(delivery),
-        escape_lines(&summarize_document(document), PAYLOAD_PREFIX)
+        escape_lines(&summarize_document(document, Timestamp::now()), PAYLOAD_PREFIX)
     ))
 }
 
-fn summarize_document(document: Document) -> String {
+fn summarize_document(document: Document, now: Timestamp) -> String {
     let is_alert = matches!(document, Document::Alert(_));
-    let features = document.into_features().features;
+    let features = Vec::from_iter(document.into_features().features.into_iter().map(|feature| {
+        let expires = feature.property("expires").and_then(|time| time.as_str()?.parse::<Timestamp>().ok());
+        (expires.filter(|&time| is_alert && time <= now), feature)
+    }));
+    let (expired, live): (Vec<_>, Vec<_>) = features.iter().partition(|(expired_at, _)| expired_at.is_some());
     let mut lines = Vec::new();
     // Any <info> of an alert may be the one that applies to the reader.
-    for feature in features.iter().take(if is_alert { usize::MAX } else { MAX_SUMMARY_FEATURE_COUNT }) {
+    for (expired_at, feature) in
+        live.into_iter().chain(expired).take(if is_alert { usize::MAX } else { MAX_SUMMARY_FEATURE_COUNT })
+    {
         let find_text = |names: &[&str]| names.iter().find_map(|name| feature.property(name)?.as_str());
+        lines.extend(expired_at.map(|time| format!("Expired at {time:.0}:")));
         let status = find_text(&["status"]).filter(|status| is_alert && *status != "Actual");
         lines.extend(status.map(|status| format!("Not an actual alert: {status}")));
         let scope = find_text(&["scope"]).filter(|scope| is_alert && *scope != "Public");
@@ -135,6 +142,22 @@ mod tests {
         let [timestamp, delivered_at] = ["2027-01-31T14:00:00Z", "2027-01-31T15:00:00Z"].map(String::from);
         let text = format_delivery(&Delivery { timestamp, delivered_at, ..Delivery::default() }).unwrap();
         assert!(text.ends_with("\n  delayed: written at 2027-01-31T14:00:00Z"), "{text}");
+    }
+
+    #[test]
+    fn expired_block_of_an_alert_is_marked_and_follows_the_live_ones() {
+        let blocks = [("Leave now", "2027-01-01"), ("Shelter", "2027-01-03")].map(|(event, date)| {
+            format!(
+                "<info><category>Fire</category><event>{event}</event><urgency>Immediate</urgency>\
+                 <severity>Severe</severity><certainty>Observed</certainty>\
+                 <expires>{date}T00:00:00-00:00</expires></info>"
+            )
+        });
+        let header = include_str!("../../nuhaven-formats/tests/samples/flood.cap").split("<info>").next().unwrap();
+        let alert = format!("{header}{}</alert>", blocks.concat());
+        let document = Document::parse(alert.as_bytes(), nuhaven_formats::CAP_MEDIA_TYPE).unwrap().unwrap();
+        let summary = summarize_document(document, "2027-01-02T00:00:00Z".parse().unwrap());
+        assert_eq!(summary, "Shelter\nExpired at 2027-01-01T00:00:00Z:\nLeave now");
     }
 
     #[test]

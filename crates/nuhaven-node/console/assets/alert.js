@@ -2,18 +2,20 @@
 
 /** @import { Feature } from "./types.js" */
 
+import { hasPassed } from "./api.js";
+
 const SEVERITIES = ["Minor", "Moderate", "Severe", "Extreme"];
 const URGENCIES = ["Future", "Expected", "Immediate"];
 
 /**
- * Returns the blocks with the gravest first. Of those with equal areas and ratings, the ones that are not in the
- * reader's best language are returned separately.
+ * Returns the blocks with the gravest first and the expired last. Of those with equal areas and ratings, the ones that
+ * are not in the reader's best language are returned separately.
  * @param {Feature[]} features
  */
 export function sortAlertBlocks(features) {
   const blocks = features.map((feature) => {
     const { severity, urgency, certainty, language, unlocated_areas } = feature.properties ?? {};
-    const key = JSON.stringify([severity, urgency, certainty, feature.geometry, unlocated_areas]);
+    const key = JSON.stringify([severity, urgency, certainty, feature.geometry, unlocated_areas, hasExpired(feature)]);
     return { feature, key, language: String(language ?? "en-US").toLowerCase() };
   });
   /** @type {Map<string, string>} */
@@ -41,8 +43,13 @@ function rankLanguage(tag) {
 }
 
 /** @param {Feature} feature */
-function computeGravity({ properties }) {
-  const [severity, urgency] = [String(properties?.severity), String(properties?.urgency)];
-  if (urgency === "Past") return Number.MIN_SAFE_INTEGER;
+export function hasExpired({ properties }) {
+  return hasPassed(/** @type {string | undefined} */ (properties?.expires));
+}
+
+/** @param {Feature} feature */
+function computeGravity(feature) {
+  const [severity, urgency] = [String(feature.properties?.severity), String(feature.properties?.urgency)];
+  if (urgency === "Past" || hasExpired(feature)) return Number.MIN_SAFE_INTEGER;
   return SEVERITIES.indexOf(severity) * (URGENCIES.length + 1) + URGENCIES.indexOf(urgency);
 }

@@ -2,11 +2,11 @@
 
 /** @import { Delivery, Feature, FeatureCollection } from "./types.js" */
 
-import { sortAlertBlocks } from "./alert.js";
+import { hasExpired, sortAlertBlocks } from "./alert.js";
 import { ApiError, getJson, sleep } from "./api.js";
 import { CAP_MEDIA_TYPE, GEOJSON_MEDIA_TYPE, getMediaType } from "./content.js";
 import { createBadge, createButton, createElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatTime } from "./format.js";
 import { renderLayers } from "./map.js";
 import { renderPayload } from "./payload.js";
 import { UNCUT_EDGE_TEXT, collectShapes, hasUncutEdge } from "./shapes.js";
@@ -68,10 +68,11 @@ function renderFeatures({ features }, mediaType) {
 }
 
 /** @param {Feature} feature */
-function renderAlertInfo({ properties }) {
+function renderAlertInfo(feature) {
   const { status, msgType, headline, event, note, identifier, severity, urgency, certainty, ...details } =
-    /** @type {Record<string, string>} */ (properties);
+    /** @type {Record<string, string>} */ (feature.properties);
   const labels = [
+    hasExpired(feature) && `Expired at ${formatTime(String(details.expires))}`,
     status !== "Actual" && `${status}: not an actual alert`,
     details.scope !== "Public" && `Not a public alert: ${details.scope}`,
     msgType !== "Alert" && `CAP ${msgType}`,

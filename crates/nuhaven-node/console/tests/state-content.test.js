@@ -103,6 +103,16 @@ testPage("marks an alert that is not public, in the history and in the state", a
   await checkLayout(page, "state-private-alert");
 });
 
+testPage("marks an expired block in the history, after the live one", async (page) => {
+  const blocks = [
+    { ...EVACUATION, ...PENRITH, expires: "2020-01-01T00:00:00-00:00" },
+    { ...SMOKE, ...PENRITH },
+  ];
+  const id = await localNode.publishUpdate("subject=expired-block", createAlert("expired-block", blocks), CAP_TYPE);
+  await page.locator(`#message-${id} .badge`, { hasText: "Expired at" }).waitFor();
+  assert.deepEqual(await page.locator(`#message-${id} .headline`).allTextContents(), ["Smoke", "EVACUATE"]);
+});
+
 testPage("removes a block that expires before its alert", async (page) => {
   const row = await openState(page, "subject=partly-expired");
   const expires = new Date(Date.now() + 5000).toISOString().replace(/\..*/, "-00:00");
