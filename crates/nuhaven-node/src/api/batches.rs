@@ -11,6 +11,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use nuhaven_client::types::{BatchAnswer, BatchUpdate, MAX_BATCH_LINE_COUNT, MAX_BATCH_SIZE, Receipt};
+use nuhaven_proto::engine::{Engine, NodeState, PublishRequest};
 use tokio::sync::oneshot;
 
 use super::attribute_parameters::AttributeParameters;
@@ -166,7 +167,8 @@ impl<'a> Batch<'a> {
                 let mut accepted = Vec::new();
                 while let Some((submission, builder)) = group.pop_front() {
                     let (reply, receiver) = oneshot::channel();
-                    if !event_loop.publish(submission, timeout, reply) {
+                    let must_wait = !timeout.is_zero() && has_deferred_check(event_loop.engine(), &submission.request);
+                    if !event_loop.publish(submission, timeout, reply) || must_wait {
                         return (accepted, Some(Answer::Awaited(receiver, builder)), group);
                     }
                     accepted.push(Answer::Awaited(receiver, builder));
@@ -176,7 +178,7 @@ impl<'a> Batch<'a> {
             let (accepted, unaccepted, rest) = call.await.map_err(|_| create_stop_error())?;
             self.answers.extend(accepted);
             group = rest;
-            // It is refused, or held for a link, the fence or an overload.
+            // It is refused, or held for a link, the fence or an overload, or it may still be refused.
             if let Some(answer) = unaccepted {
                 let result = wait_for_answer(self.api, answer, self.deadline).await;
                 let is_refused = result.is_err();
@@ -203,6 +205,13 @@ impl<'a> Batch<'a> {
         }
         body
     }
+}
+
+/// Returns whether the engine can accept `request` before it can check its links or its share, and then refuse it.
+fn has_deferred_check(engine: &Engine, request: &PublishRequest) -> bool {
+    engine.get_sender_state() == NodeState::Ready
+        && (engine.state() == NodeState::Recovering || engine.is_fetching_state())
+        && (!request.links.is_empty() || request.attributes.decode().subject.is_some())
 }
 
 async fn wait_for_answer(api: &Api, answer: Answer, deadline: Instant) -> ApiResult<Receipt> {

@@ -1,10 +1,12 @@
 //! A node that lacks entries of the current state must neither report `ready` nor keep lacking them.
 
-use nuhaven_client::types::{NodeState, Receipt, Status};
+use nuhaven_client::types::{NodeMode, NodeState, Receipt, Status};
 use nuhaven_store::{FileId, FileSystem};
+use serde_json::json;
 
+use crate::batches::post_batch;
 use crate::current_state::{publish_update, set_minimal_age, stop_and_extend_retention, wait_until_pruned};
-use crate::network::{Network, Node, RequestExt, wait_until};
+use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, wait_until};
 
 const FILE: FileId = FileId::State(0);
 
@@ -40,8 +42,8 @@ fn wait_until_only_the_state_has(network: &mut Network, ids: &[String]) {
     network.nodes.iter_mut().for_each(stop_and_extend_retention);
 }
 
-#[test]
-fn wiped_node_reports_ready_only_once_it_has_the_pruned_entries() {
+/// Returns the ids of the entries, whose fetch takes node 3 several seconds.
+fn start_with_wiped_node() -> (Network, Vec<String>) {
     let mut network = Network::start(4, set_minimal_age);
     let ids = Vec::from_iter((0..20).map(|index| {
         let request = network.nodes[0].post(&format!("/v1/messages?timeout_ms=50000&subject=map/{index}"));
@@ -53,6 +55,22 @@ fn wiped_node_reports_ready_only_once_it_has_the_pruned_entries() {
         node.config.network.uplink_mbit = 4.0;
         node.start();
     }
+    (network, ids)
+}
+
+#[test]
+fn no_line_of_a_batch_passes_one_that_is_refused_after_the_fetch() {
+    let (network, _) = start_with_wiped_node();
+    let wiped = &network.nodes[3];
+    wait_until("the recovery", || wiped.get("/v1/status").expect_json::<Status>(200).mode == NodeMode::Voting);
+    let lines = [json!({"subject": "road/9", "links": [UNKNOWN_ID]}), json!({"subject": "road/9"})];
+    let answers = post_batch(wiped, "queue=true&timeout_ms=50000", &lines);
+    assert_eq!([&answers[0]["error"]["code"], &answers[1]["error"]["code"]], ["unknown_link", "not_attempted"]);
+}
+
+#[test]
+fn wiped_node_reports_ready_only_once_it_has_the_pruned_entries() {
+    let (network, ids) = start_with_wiped_node();
     let wiped = &network.nodes[3];
     wait_until("the state `ready`", || wiped.get("/v1/status").expect_json::<Status>(200).state == NodeState::Ready);
     assert_eq!(wiped.get("/v1/state").read_ids(), ids);

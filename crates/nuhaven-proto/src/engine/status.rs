@@ -66,7 +66,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn is_fetching_state(&self) -> bool {
+    pub fn is_fetching_state(&self) -> bool {
         self.current_state.as_ref().is_some_and(|state| state.is_fetching())
     }
 
