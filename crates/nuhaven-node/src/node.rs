@@ -121,6 +121,7 @@ pub fn run_until(
     let roster = rosters.current().roster().clone();
     let clock = Clock::new(hooks.clock_offset_ms);
     let (log_state, revisions) = (LogState::new(&recovered), StoredRevisions::new(&recovered));
+    let alerts = Alerts::new(&recovered);
     let setup = Setup {
         settings: config.to_settings(),
         key: key.clone(),
@@ -155,7 +156,6 @@ pub fn run_until(
     }
     runtime.spawn(roster_backup.write_changes(handle.clone(), configured_roster));
     runtime.spawn(state_service.run_jobs(handle.clone()));
-    let alerts = Alerts::default();
     let follower = Follower {
         alerts: alerts.clone(),
         member_id,

@@ -65,6 +65,8 @@ pub enum EntryKind {
     DeliveredRanges = 4,
     /// The wall clock less the log's clock, at the last gap in this member's own history.
     GapClock = 5,
+    /// The node's note that an own CAP revision may still need a cancellation.
+    UncheckedRevision = 8,
     /// The node's summary of an own CAP revision. Its number is the `origin_seq`.
     Revision = 6,
 }

@@ -7,7 +7,7 @@ use crate::extent::enclose_boxes;
 use crate::{DerivedAttributes, create_subject};
 
 /// An exercise has its own prefix, so it does not match `cap/*`.
-pub fn derive_subject_prefix(status: &str) -> String {
+fn derive_subject_prefix(status: &str) -> String {
     if status == "Actual" { "cap/".to_owned() } else { format!("cap-{}/", status.to_lowercase()) }
 }
 

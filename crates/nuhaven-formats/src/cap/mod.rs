@@ -7,7 +7,6 @@ mod summary;
 
 use std::{cmp::Reverse, collections::HashSet, fmt::Display};
 
-pub use attributes::derive_subject_prefix;
 use geojson::{Feature, Geometry, JsonObject};
 use jiff::{SignedDuration, Timestamp, civil::date, fmt::temporal::Pieces};
 use roxmltree::{Node, ParsingOptions};

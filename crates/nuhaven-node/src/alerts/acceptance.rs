@@ -96,7 +96,7 @@ impl TrackedUpdate {
                 plan
             }
         };
-        let has_unsaved_sibling = View { own, engine }.has_unsaved_sibling(&derivation.alert)?;
+        let has_unsaved_end = View { own, engine }.has_unsaved_end(&derivation.alert)?;
         let result = &mut *self.result.lock();
         result.warnings = plan.warnings.clone();
         let mut status = accept_update(own, engine, now, plan, &self.alert, is_tentative.then(|| derivation.clone()))?;
@@ -104,8 +104,11 @@ impl TrackedUpdate {
             return Ok(status);
         }
         (result.is_accepted, result.tentative_id) = (true, is_tentative.then_some(status.outbox_id));
-        if has_unsaved_sibling {
-            self.alerts.0.unchecked_revisions.lock().insert(status.outbox_id, derivation.alert.name);
+        if has_unsaved_end {
+            let (number, name) =
+                (u64::from_le_bytes(status.outbox_id.key_hash.0.as_chunks().0[0]), derivation.alert.name);
+            status.batch = status.batch.max(engine.store_unchecked_revision(number, Some((status.outbox_id, name.0))));
+            self.alerts.0.unchecked_revisions.lock().insert(number, (status.outbox_id, name));
         }
         // With this link, a cancellation fails if the revision does. A saved revision may be pruned.
         let revision_link = Link { id: status.outbox_id.to_id(), update: status.reference };
@@ -139,26 +142,27 @@ impl Alerts {
         Ok(())
     }
 
-    /// Ends the alerts that an unchecked revision references, once it and its siblings are saved or have failed.
+    /// Ends the alerts that an unchecked revision references, once it and the updates that end them are saved or have failed.
     ///
     /// The index must be complete.
     pub(super) fn check_revisions(&self, engine: &mut Engine, now: Now) -> Result<(), PublishError> {
         let (own, unchecked) = (&mut *self.0.own.lock(), &mut *self.0.unchecked_revisions.lock());
-        for (outbox_id, name) in unchecked.clone() {
+        for (number, (outbox_id, name)) in unchecked.clone() {
             let revision =
                 own.iter_by_name(name).map(|(_, update)| update).find(|update| update.outbox_id == outbox_id);
             let mut view = View { own, engine };
             if let Some(revision @ OwnUpdate { alert: Some(alert), .. }) = revision
                 && view.find_link(revision)?.is_some()
             {
-                if revision.saved.is_none() || view.has_unsaved_sibling(alert)? {
+                if revision.saved.is_none() || view.has_unsaved_end(alert)? {
                     continue;
                 }
                 for cancellation in view.list_cancellations(alert)? {
                     accept_cancellation(own, engine, now, cancellation, None)?;
                 }
             }
-            unchecked.remove(&outbox_id);
+            unchecked.remove(&number);
+            engine.store_unchecked_revision(number, None::<()>);
         }
         Ok(())
     }

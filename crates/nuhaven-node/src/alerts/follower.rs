@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuhaven_client::{MAX_EXPANDED_SIZE, expand_payload};
-use nuhaven_formats::cap::{AlertSummary, derive_subject_prefix};
+use nuhaven_formats::cap::AlertSummary;
 use nuhaven_formats::{CAP_MEDIA_TYPE, Document, has_media_type};
 use nuhaven_proto::engine::OutboxEntry;
 use nuhaven_proto::message::{AttributeValues, OutboxId, PayloadEncoding};
@@ -219,13 +219,6 @@ impl Follower {
                     .call(move |event_loop| event_loop.engine().settle_attributes(status.outbox_id, None))
                     .await?;
             }
-            // The outbox does not say whether a revision was derived, or after which sibling.
-            if let Some((revision, subject)) = alert.as_ref().zip(attributes.decode().subject)
-                && !revision.revised_names.is_empty()
-                && subject.starts_with(&derive_subject_prefix(&revision.status))
-            {
-                self.alerts.0.unchecked_revisions.lock().insert(status.outbox_id, revision.name);
-            }
             if let Some(update) = OwnUpdate::new(status.outbox_id, &attributes, alert) {
                 self.alerts.0.own.lock().insert_unsaved(Order::Restored(index), OwnUpdate { derivation, ..update });
             }
@@ -244,7 +237,7 @@ impl Follower {
             updates.into_iter().for_each(|update| saved.insert_history(update));
         }
         let apply_entry = |update| {
-            progress.revisions.insert_first_use(&saved, &update);
+            progress.revisions.insert_predecessors(&saved, &update);
             saved.apply_saved(update);
         };
         self.read_entries(&selection, &filter, convert_record, apply_entry).await?;
@@ -276,7 +269,7 @@ impl Follower {
                     updates.iter().for_each(|update| progress.revisions.insert_revision(update));
                     let mut own = self.alerts.0.own.lock();
                     for update in updates {
-                        progress.revisions.insert_first_use(&own, &update);
+                        progress.revisions.insert_predecessors(&own, &update);
                         own.apply_saved(update);
                     }
                     progress.cursor = Some(range.start);
@@ -376,6 +369,8 @@ impl Follower {
     }
 
     /// Removes one page from `range`, and returns its converted records and whether it has a gap. `None` at the end.
+    ///
+    /// Backward, a damaged record counts like a pruned one, because its repair can wait for an offline member.
     async fn read_page<T: Send + 'static>(
         &self,
         range: &mut Range<Cursor>,
@@ -387,8 +382,15 @@ impl Follower {
             return Ok(None);
         }
         let (reader, unread, filter) = (self.reader.clone(), range.clone(), filter.clone());
+        let end_position = range.end.position();
         let read = self.handle.read_log(move || {
-            let page = reader.search_entries(unread, &filter, direction, ReadOptions::default())?;
+            let page = match reader.search_entries(unread, &filter, direction, ReadOptions::default()) {
+                Err(ReadError::Damaged(damaged)) if matches!(direction, Direction::Backward) => {
+                    let position = reader.find_position(damaged.slot)?.filter(|&position| position < end_position);
+                    return Ok((Vec::new(), true, position.map(|position| reader.get_cursor(position))));
+                }
+                result => result?,
+            };
             let (mut items, mut has_gap) = (Vec::new(), false);
             for Entry { cursor, body } in &page.entries {
                 match body {

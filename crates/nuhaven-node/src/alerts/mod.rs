@@ -22,8 +22,9 @@ use std::sync::Arc;
 pub use acceptance::{DerivationResult, TrackedUpdate};
 pub use follower::{Follower, scan_payload};
 use nuhaven_formats::cap::AlertName;
-use nuhaven_proto::engine::PublishRequest;
+use nuhaven_proto::engine::{Engine, PublishRequest};
 use nuhaven_proto::message::OutboxId;
+use nuhaven_proto::storage::Recovered;
 use nuhaven_proto::types::MessageId;
 use others::OtherAlerts;
 use own::OwnAlerts;
@@ -33,7 +34,7 @@ pub use rules::{Derivation, StatedFields};
 use tokio::sync::{Notify, watch};
 
 /// The engine thread takes the lock of `own`, so no holder does I/O or unbounded work.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Alerts(Arc<Indexes>);
 
 #[derive(Default)]
@@ -42,8 +43,8 @@ struct Indexes {
     /// Whether `own` has every alert and entry of this member.
     is_own_complete: watch::Sender<bool>,
     own_request: Notify,
-    /// The revisions that may have left the end of an alert to an unsaved sibling. It is locked after `own`.
-    unchecked_revisions: Mutex<BTreeMap<OutboxId, AlertName>>,
+    /// The revisions that have left the end of an alert to an unsaved update, as in the log. It is locked after `own`.
+    unchecked_revisions: Mutex<BTreeMap<u64, (OutboxId, AlertName)>>,
     others: Mutex<OtherAlerts>,
     /// The number of requests for a pass over other members' alerts, and how many of them are served.
     requested_pass: watch::Sender<u64>,
@@ -51,6 +52,12 @@ struct Indexes {
 }
 
 impl Alerts {
+    pub fn new(recovered: &Recovered) -> Self {
+        let revisions = Engine::decode_unchecked_revisions(recovered);
+        let revisions = revisions.map(|(number, (outbox_id, name))| (number, (outbox_id, AlertName(name))));
+        Self(Arc::new(Indexes { unchecked_revisions: Mutex::new(revisions.collect()), ..Indexes::default() }))
+    }
+
     pub fn is_own_complete(&self) -> bool {
         *self.0.is_own_complete.borrow()
     }

@@ -1,6 +1,7 @@
 //! The latest own revisions, in entries of the log. The current state keeps no cancellations, so after a restart nothing else
 //! would show that a replayed alert has ended once its `Cancel` is pruned. The first use of a reused identifier is kept
-//! like a revision, or a reference to it would end the later alert.
+//! like a revision, or a reference to it would end the later alert. So is a revised alert, whose priority and box a second
+//! revision inherits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -89,10 +90,12 @@ impl StoredRevisions {
         }
     }
 
-    /// Adds the oldest alert of `own` whose identifier `update` reuses with a later time.
-    pub fn insert_first_use(&mut self, own: &OwnAlerts, update: &OwnUpdate) {
-        if let Some(alert) = &update.alert
-            && let Some((_, first)) = own.iter_by_name(alert.name).next_back()
+    /// Adds the alerts of `own` that `update` revises, and the oldest one whose identifier it reuses with a later time.
+    pub fn insert_predecessors(&mut self, own: &OwnAlerts, update: &OwnUpdate) {
+        let Some(alert) = &update.alert else { return };
+        let revised = alert.revised_names.iter().flat_map(|&name| own.iter_by_name(name));
+        revised.for_each(|(_, revised)| self.insert_update(revised));
+        if let Some((_, first)) = own.iter_by_name(alert.name).next_back()
             && first.alert.as_ref().is_some_and(|first| first.sent < alert.sent)
         {
             self.insert_update(first);

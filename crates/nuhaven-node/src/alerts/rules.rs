@@ -146,14 +146,19 @@ impl<'a> View<'a, '_> {
         Ok(cancellations.collect())
     }
 
-    /// Returns whether a revision of one of the alerts that `revision` references can still fail or be deleted.
-    pub fn has_unsaved_sibling(&mut self, revision: &AlertSummary) -> Result<bool, PublishError> {
+    /// Returns whether an alert that `revision` references is ended only by updates that can still fail or be deleted.
+    pub fn has_unsaved_end(&mut self, revision: &AlertSummary) -> Result<bool, PublishError> {
         let own = self.own;
-        let siblings = revision
-            .revised_names
-            .iter()
-            .flat_map(|&name| own.iter_revisions(name).take_while(|(_, update)| update.saved.is_none()));
-        Ok(self.find_first(siblings)?.is_some())
+        for (order, alert) in revision.revised_names.iter().flat_map(|&name| own.iter_by_name(name)) {
+            let updates =
+                || alert.attributes.decode().subject.into_iter().flat_map(|subject| own.iter_by_subject(subject));
+            if updates().any(|(other, _)| other == order)
+                && self.find_first(updates())?.is_some_and(|(latest, _)| latest > order)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -6,6 +6,7 @@ use reqwest::blocking::RequestBuilder;
 
 use crate::current_state::{publish_update, set_minimal_age, stop_and_extend_retention, wait_until_pruned};
 use crate::documents::{ALERT, create_request, create_revision, publish_alert, wait_until_indexed};
+use crate::history::damage_bytes;
 use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::{create_delete_request, list_receipts, start_recovering_node, wait_for_outcome};
 
@@ -234,6 +235,61 @@ fn revision_ends_its_alert_although_an_earlier_sibling_is_deleted() {
         assert_eq!(wait_for_outcome(&network.nodes[0], &sibling_id), None);
         wait_until("the cancellation", || list_subjects(&network.nodes[0]) == expected);
     }
+}
+
+#[test]
+fn revision_with_a_stated_subject_ends_its_alert_after_a_deleted_cancellation_and_a_restart() {
+    let mut network = Network::start(2, |_| {});
+    publish_alert(&network.nodes[0], ALERT, "");
+    let query = format!("timeout_ms=0&link={}", stop_voter_and_get_unstable_link(&mut network));
+    let (node, revision) = (&mut network.nodes[0], create_revision("flood-2", "Update", &["flood-1"]));
+    let cancellation = node.post(&format!("/v1/messages?{query}&subject={SUBJECT}&cancel=true"));
+    let deleted_id = cancellation.expect_json::<Receipt>(202).outbox_id;
+    let request = create_keyed_request(node, &revision, "flood-2", &format!("{query}&subject=north"));
+    let revision_id = request.expect_json::<Receipt>(202).outbox_id;
+    create_delete_request(node, &deleted_id).expect_status(204);
+    node.stop();
+    network.start_stopped_nodes();
+    assert_eq!(wait_for_outcome(&network.nodes[0], &revision_id), None);
+    wait_until("the cancellation", || list_subjects(&network.nodes[0]) == ["north"]);
+}
+
+#[test]
+fn damaged_revision_that_waits_for_its_repair_blocks_no_new_alert() {
+    let mut network = Network::start(5, |_| {});
+    publish_alert(&network.nodes[0], ALERT, "");
+    publish_alert(&network.nodes[0], &create_revision("damaged-2", "Cancel", &["flood-1"]), "");
+    // An alert after a restart waits for the index, which stores the revision.
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+    publish_alert(&network.nodes[0], &ALERT.replace("flood-1", "fire-1"), "");
+    // The log treats damage in its last write as a torn tail.
+    let last_id = publish_update(&network.nodes[0], "");
+    network.nodes.iter().for_each(|node| node.wait_for_delivery(&last_id));
+    network.nodes.iter_mut().for_each(Node::stop);
+    for node in &mut network.nodes[..4] {
+        damage_bytes(node, b"damaged-2</identifier>");
+        node.start();
+    }
+    let node = &network.nodes[0];
+    node.wait_for_status("/readyz", 200);
+    let (alert, _) = publish_alert(node, &ALERT.replace("flood-1", "storm-1"), "");
+    assert_eq!(alert.attributes.subject.as_deref(), Some("cap/ema@example.org/storm-1"));
+    let (replay, warnings) = publish_alert(node, ALERT, "");
+    assert!(replay.attributes.subject.is_none() && warnings.concat().contains("supersedes"), "{warnings:?}");
+}
+
+#[test]
+fn second_part_of_a_split_inherits_the_filters_of_a_pruned_alert_after_a_restart() {
+    let mut network = Network::start(1, set_minimal_age);
+    let (alert, _) = publish_alert(&network.nodes[0], ALERT, "priority=urgent&bbox=100,10,101,11");
+    let [west, east] = ["west", "east"].map(|identifier| create_revision(identifier, "Update", &["flood-1"]));
+    let (west, _) = publish_alert(&network.nodes[0], &west, "");
+    wait_until_pruned(&network.nodes[0]);
+    stop_and_extend_retention(&mut network.nodes[0]);
+    network.start_stopped_nodes();
+    let (east, _) = publish_alert(&network.nodes[0], &east, "");
+    assert_eq!((east.attributes.priority, east.attributes.bbox), (alert.attributes.priority, west.attributes.bbox));
 }
 
 #[test]

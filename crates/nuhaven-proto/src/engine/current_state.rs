@@ -8,7 +8,7 @@ use super::{Engine, NodeState, OutboxEntry, PublishError, PublishRequest, Update
 use crate::current_state::{CurrentState, OwnChange, ShareQuery, Stage, StateJobResult, StatePacket, StateStore};
 use crate::durability::EntryKind;
 use crate::flow::Allowances;
-use crate::storage::{MAX_ENTRY_SIZE, Record, Recovered};
+use crate::storage::{EntryKey, MAX_ENTRY_SIZE, Record, Recovered};
 use crate::types::{Class, MemberId, Seq, Transmit};
 use crate::verify::Verifier;
 use crate::wire::Packet;
@@ -98,10 +98,25 @@ impl Engine {
 
     /// Sets or removes the summary of the own CAP revision `seq`, which outlives pruning. It skips one above [`MAX_ENTRY_SIZE`].
     pub fn store_revision(&mut self, seq: Seq, summary: Option<impl Serialize>) {
-        let value = summary.map(|summary| postcard::to_allocvec(&summary).expect("every length is known"));
-        let value = value.as_deref().filter(|value| value.len() <= MAX_ENTRY_SIZE);
-        self.durability.log().append(Record::Entry(EntryKind::Revision.to_key(seq.0), value));
-        self.durability.log().request_sync();
+        self.store_entry(EntryKind::Revision.to_key(seq.0), summary);
+    }
+
+    /// Sets or removes the node's note that an own CAP revision may need a cancellation, and returns its batch.
+    pub fn store_unchecked_revision(&mut self, number: u64, note: Option<impl Serialize>) -> u64 {
+        self.store_entry(EntryKind::UncheckedRevision.to_key(number), note)
+    }
+
+    fn store_entry(&mut self, key: EntryKey, value: Option<impl Serialize>) -> u64 {
+        let value = value.map(|value| postcard::to_allocvec(&value).expect("every length is known"));
+        self.durability
+            .log()
+            .append(Record::Entry(key, value.as_deref().filter(|value| value.len() <= MAX_ENTRY_SIZE)));
+        self.durability.log().request_sync()
+    }
+
+    /// Yields what [`Self::store_unchecked_revision`] has stored.
+    pub fn decode_unchecked_revisions<T: DeserializeOwned>(recovered: &Recovered) -> impl Iterator<Item = (u64, T)> {
+        EntryKind::UncheckedRevision.decode_entries(recovered)
     }
 
     /// Yields what [`Self::store_revision`] has stored.
