@@ -14,8 +14,9 @@ An acknowledging native call was the first idea. It has the same fault, because 
 **The same mistake elsewhere.** A signal handler that called `close()` or read `checkpoint` during a poll waited for the lock that the poll held. The position now has its own lock.
 With `roster_file`, `get_message`, `get_state` and `list_history` accepted a record without its payload as verified, and then raised an error of the JSON library.
 
-**`close()` in a signal handler or `atexit`** still counted the record in progress, because no exception is in flight there. It now omits it. A handler is recognized by having its calling frame as an argument, which also covers methods and partial functions, and `atexit` by the ended main thread.
-A handler that deletes that argument is not recognized, nor is a `close()` from another thread or task. Never counting the record would cover those, but would repeat one at every clean stop of a released program. Both new tests fail without the change.
+**`close()` in a signal handler or `atexit`** still counted the record in progress, because no exception is in flight there. The first fix recognized those callers by their frames. A tester then skipped a record through `ExitStack`, an asyncio callback and a handler that deletes its arguments.
+The rule is now the reverse: only a function that has created, entered or polled the subscription can confirm its last record. Any other caller repeats it, which is safe. Each fix has two tests that fail without it.
+Never counting the record would stop a program that reads one record per run. Holding the polling frame instead of its code would keep an unclosed subscription, and its lock, alive in a cycle.
 
 **Tests.** `python/tests/test_interruptions.py` raises at every start and end of a call within a poll that writes the file, and continues in three ways. It also reads 2,000 records under a timer signal.
 `test_node_that_sends_a_malformed_record_is_left` covers decoding.
