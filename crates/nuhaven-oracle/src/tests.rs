@@ -676,6 +676,34 @@ fn outbox_id_is_unknown_only_after_a_failure_or_a_loss_since_its_acceptance() {
 }
 
 #[test]
+fn lost_disk_excuses_only_an_unknown_outcome_and_a_damaged_one_any_cause() {
+    let mut fixture = Fixture::new();
+    fixture.logs.iter_mut().for_each(|log| log.truncate(SECOND));
+    for (event, failure, expected) in [
+        (Event::LoseDisk(0), Failure::OutcomeUnknown, &[][..]),
+        (Event::LoseDisk(0), Failure::Other, &[Liveness]),
+        (Event::LoseDisk(0), Failure::Retired, &[Liveness]),
+        (Event::DamageDisk(0), Failure::Other, &[]),
+    ] {
+        fixture.assert_mutation(expected, |run| {
+            run.add_events(5, [event.clone()]);
+            run.nodes[0].exchanges[1].response = Response::Failed(failure);
+        });
+    }
+}
+
+#[test]
+fn pruning_extends_the_time_limit_only_at_a_node_with_a_gap() {
+    let mut fixture = Fixture::new();
+    fixture.add_gap();
+    fixture.assert_mutation(&[], |_| {});
+    fixture.logs[READER] = fixture.logs[0].clone();
+    for (at_ms, expected) in [(25_000, &[][..]), (25_001, &[TotalityTime])] {
+        fixture.assert_mutation(expected, |run| run.logs[READER].iter_mut().for_each(|(at, _)| *at = at_ms));
+    }
+}
+
+#[test]
 fn share_refuses_only_beyond_its_minimum_and_publishes_nothing() {
     let mut fixture = Fixture::new();
     fixture.nodes[0].exchanges[1].response = Response::Failed(Failure::StateFull);

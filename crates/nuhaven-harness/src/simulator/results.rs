@@ -2,14 +2,14 @@
 
 use std::hash::Hasher;
 
-use nuhaven_oracle::{History, Reachability};
+use nuhaven_oracle::{History, Limits, NodeHistory, Reachability};
 use rayon::prelude::*;
 
 use super::Simulation;
 use super::attributes::UpdateAttributes;
 use super::monitor::Monitor;
 use super::time::{MILLISECOND, to_unix_micros};
-use crate::checker::{Clocks, Promise, summarize_history};
+use crate::checker::{Clocks, Promise, Violations, summarize_history};
 use crate::report::{Measurements, NodeUsage, Report};
 
 fn iter_increments(totals: &[f64]) -> impl Iterator<Item = f64> {
@@ -45,7 +45,12 @@ impl Simulation {
     /// Waits for convergence, then checks every promise on the history of every honest node.
     ///
     /// The report's `state_hash` covers the time and size of every datagram, and the first bytes of every packet.
-    pub fn finish(mut self) -> Report {
+    pub fn finish(self) -> Report {
+        self.finish_with_violations(Violations::default())
+    }
+
+    /// `convergence_violations` count unless the schedule exceeds limit 2, and a node lacks a delivered message.
+    pub(super) fn finish_with_violations(mut self, mut convergence_violations: Violations) -> Report {
         self.wait_for_convergence();
         let have_subscribers_finished = self.finish_subscribers();
         self.record_retention();
@@ -62,12 +67,8 @@ impl Simulation {
         let ready_times = honest.map(|node| node.first_ready_at).collect::<Option<Vec<_>>>();
         measurements.startup_ms = ready_times.and_then(|times| Some((times.iter().max()? / MILLISECOND) as f64));
         let reachability = Reachability::new(&self.schedule);
-        let may_lose_updates = nuhaven_oracle::Limits::new(&self.schedule, &reachability).may_lose_updates();
-        if !have_subscribers_finished
-            && !may_lose_updates
-            && (0..self.nodes.len()).any(|node| reachability.has_returned(node))
-        {
-            history.violations.add(Promise::Checkpoints, "a subscriber cannot read any node's log to its end");
+        if !have_subscribers_finished && (0..self.nodes.len()).any(|node| reachability.has_returned(node)) {
+            convergence_violations.add(Promise::Checkpoints, "a subscriber cannot read any node's log to its end");
         }
         for subscriber in self.subscribers.drain(..) {
             measurements.engine_counters.add("subscriber_streams", subscriber.history.streams.len() as u64);
@@ -92,17 +93,17 @@ impl Simulation {
                 history.violations.merge(monitor.violations.clone());
                 measurements.transport_counters.add("monitored_votes", monitor.checked_vote_count);
             }
-            if reachability.has_returned(node.member.index()) && !may_lose_updates {
+            if reachability.has_returned(node.member.index()) {
                 for description in client.publisher.describe_unconfirmed() {
                     let message = format_args!("node {} never confirmed {description}", node.member);
-                    history.violations.add(Promise::Liveness, message);
+                    convergence_violations.add(Promise::Liveness, message);
                 }
                 if self.environment.options.state && !client.has_complete_state {
                     let last = client.history.log.state_answers.last();
                     let last = last.map(|answer| (answer.at, &answer.incomplete_senders));
                     let message =
                         format_args!("node {} ends with an incomplete state; its last answer: {last:.3?}", node.member);
-                    history.violations.add(Promise::CurrentState, message);
+                    convergence_violations.add(Promise::CurrentState, message);
                 }
             }
             let answer_count = client.history.logs().map(|log| log.state_answers.len() as u64).sum();
@@ -130,6 +131,12 @@ impl Simulation {
         }
         history.catalog = self.environment.catalog.into_inner();
         history.byzantine_subject_updates = self.environment.byzantine_subject_updates.into_inner();
+        let lacks_message = |node: &NodeHistory| {
+            reachability.has_returned(node.node) && node.log.deliveries.len() < history.catalog.messages().len()
+        };
+        if !Limits::new(&self.schedule, &reachability).may_lose_updates() || !history.nodes.iter().any(lacks_message) {
+            history.violations.merge(convergence_violations);
+        }
 
         let scenario = &self.environment.scenario;
         let mut summary =

@@ -70,7 +70,7 @@ fn check_stream(
             // A node also answers 410 if it lacks a chain that the checkpoint summarizes.
             let mut outages = context.reachability.outages[stream.node].iter();
             let may_lack_chain = !log.gaps.is_empty()
-                || context.limits.may_lose_updates()
+                || context.limits.may_lose_updates_before(stream.end)
                 || outages.any(|outage| outage.overlaps(stream.start, stream.end));
             let first_missing = log.deliveries.iter().position(is_missing).unwrap_or(log.deliveries.len());
             match retained_start <= first_missing && !may_lack_chain {

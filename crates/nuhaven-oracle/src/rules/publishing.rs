@@ -157,19 +157,22 @@ impl RequestChecker<'_> {
     fn may_fail(&self, failure: Failure, at: Duration, exchanges: &[(usize, &Exchange)]) -> bool {
         let (context, limits) = (self.context, self.context.get_sender_limits(self.node.node));
         let mut links = exchanges.iter().flat_map(|(_, exchange)| exchange.links.iter().flatten());
+        let is_damage =
+            |(damaged_at, event): &(Duration, Event)| *damaged_at <= at && *event == Event::DamageDisk(self.node.node);
         let has_cause = match failure {
             Failure::OutcomeUnknown | Failure::UnknownLink if context.limits.may_lose_updates_before(at) => true,
+            Failure::OutcomeUnknown if self.has_lost_data(Duration::ZERO, at) => true,
             // No key has expired before the first request.
             Failure::OutcomeUnknown => {
                 context.schedule.is_pruning && exchanges[0].1.response != Response::Failed(failure)
             }
-            Failure::UnknownLink => return limits.is_untrusted || links.any(|id| self.may_lose_link(*id, at)),
-            Failure::StateFull => return limits.is_untrusted || self.may_exceed_share(at),
+            Failure::UnknownLink => links.any(|id| self.may_lose_link(*id, at)),
+            Failure::StateFull => self.may_exceed_share(at),
             Failure::Deleted | Failure::DeletedMaybeSent => true,
             Failure::Retired => limits.loses_key,
-            Failure::Other => false,
+            Failure::Other => context.schedule.events.iter().any(is_damage),
         };
-        has_cause || limits.is_untrusted || self.has_lost_data(Duration::ZERO, at)
+        has_cause || limits.is_untrusted
     }
 
     /// An outbox id is lost only with its update, or with the data directory that has issued it.

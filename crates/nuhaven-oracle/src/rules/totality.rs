@@ -150,7 +150,9 @@ impl<'a> Totality<'a> {
         }
         for (index, start) in start_times {
             let (message, first_time) = (&context.messages[index], context.first_times[index]);
-            if first_time > compute_deadline(start + limit, &outages) && !context.limits.may_lose_updates() {
+            if first_time > compute_deadline(start + limit, &outages)
+                && !context.limits.may_lose_updates_before(first_time)
+            {
                 let text =
                     format_args!("{message} was requested at {start:.3?}, and first delivered at {first_time:.3?}");
                 verdict.violations.add(Promise::Latency, text);
@@ -162,14 +164,19 @@ impl<'a> Totality<'a> {
         let (context, node) = (self.context, observed.node);
         let times = context.list_receipt_times(log);
         let outages = &context.reachability.outages[node];
-        let search_time = GAP_DEADLINE * u32::from(context.schedule.is_pruning);
+        // Only a search that ends in a gap has waited for its deadline.
+        let get_search_time = |start: Duration| {
+            GAP_DEADLINE * u32::from(context.schedule.is_pruning && log.gaps.iter().any(|gap| gap.at >= start))
+        };
         let mut limits = Vec::new();
         // A link that is slower than the workload makes its node fall behind until the workload ends.
         if self.compute_spare_speed(node, Duration::ZERO, context.schedule.duration.max(TOTALITY_LIMIT)) <= 0.0 {
-            let limit = self.compute_drain_limit(node, Duration::ZERO, &times).saturating_add(search_time);
+            let limit = self.compute_drain_limit(node, Duration::ZERO, &times);
+            let limit = limit.saturating_add(get_search_time(Duration::ZERO));
             limits.push((Outage { start: Duration::ZERO, end: Duration::ZERO }, limit));
         }
         for (outage_index, outage) in outages.iter().enumerate() {
+            let search_time = get_search_time(outage.end);
             let mut limit = TOTALITY_LIMIT + search_time;
             if (log.opened_at..closed_at).contains(&outage.end) {
                 let (backlog_bytes, caught_up_at) = self.measure_backlog(outage.end, &times);

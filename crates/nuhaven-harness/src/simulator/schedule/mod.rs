@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Action, Options, Simulation};
-use crate::checker::{Promise, TOTALITY_LIMIT};
+use crate::checker::{Promise, TOTALITY_LIMIT, Violations};
 use crate::report::Report;
 use crate::scenario::{Network, Scenario, create_rng};
 
@@ -91,10 +91,9 @@ impl Schedule {
             simulation.wait_for_convergence();
             simulation.run_for(TOTALITY_LIMIT);
         }
-        let statuses =
-            Vec::from_iter(self.healthy_nodes.iter().map(|&node| (node, simulation.get_engine(node).get_status())));
-        let mut report = simulation.finish();
-        for (node, status) in statuses.into_iter().filter(|_| !report.exceeded_limits.contains(&2)) {
+        let mut violations = Violations::default();
+        for &node in &self.healthy_nodes {
+            let status = simulation.get_engine(node).get_status();
             let (state, lag, problems, outbox_count) =
                 (status.state, status.lag, status.problems, status.outbox_messages);
             // The oracle judges each failure.
@@ -103,10 +102,10 @@ impl Schedule {
                 let message = format_args!(
                     "node {node} ends in state {state:?} with lag {lag:?}, {outbox_count} unsaved updates and problems {problems:?}"
                 );
-                report.violations.add(Promise::Liveness, message);
+                violations.add(Promise::Liveness, message);
             }
         }
-        Ok(report)
+        Ok(simulation.finish_with_violations(violations))
     }
 }
 
