@@ -56,29 +56,33 @@ fn set_subject(subject: &str) -> AttributeValues<'_> {
     AttributeValues { subject: Some(subject), ..AttributeValues::default() }
 }
 
-/// Returns the ids of the entries, and the incomplete senders.
+/// Returns the ids of the entries, and the senders whose fetch an answer waits for. Asserts that no sender is partial.
 fn read_state(state: &CurrentState, unix_micros: u64) -> (Vec<MessageId>, Vec<MemberId>) {
-    state.apply_log().unwrap();
-    read_selection(state, state.select_entries(&Filter::default(), unix_micros, false).unwrap())
+    let selection = select_state(state, unix_micros, false);
+    assert_eq!(selection.partial_senders, [], "partial_senders");
+    (read_ids(state, &selection), selection.incomplete_senders)
+}
+
+/// Returns the ids of the entries, and the senders that an answer names. Asserts that it waits for no fetch.
+fn read_partial_state(state: &CurrentState, unix_micros: u64) -> (Vec<MessageId>, Vec<MemberId>) {
+    let selection = select_state(state, unix_micros, false);
+    assert_eq!(selection.incomplete_senders, [], "incomplete_senders");
+    (read_ids(state, &selection), selection.partial_senders)
 }
 
 /// Returns what a provisional query shows while the node is behind.
 fn read_provisional_ids(state: &CurrentState) -> Vec<MessageId> {
-    state.apply_log().unwrap();
-    read_selection(state, state.select_entries(&Filter::default(), 0, true).unwrap()).0
+    read_ids(state, &select_state(state, 0, true))
 }
 
-fn read_selection(state: &CurrentState, selection: StateSelection) -> (Vec<MessageId>, Vec<MemberId>) {
+fn select_state(state: &CurrentState, unix_micros: u64, is_provisional: bool) -> StateSelection {
+    state.apply_log().unwrap();
+    state.select_entries(&Filter::default(), unix_micros, is_provisional).unwrap()
+}
+
+fn read_ids(state: &CurrentState, selection: &StateSelection) -> Vec<MessageId> {
     let records = state.read_entries(&selection.entries, &Filter::default()).unwrap();
-    (
-        records.iter().map(|(_, delivery)| delivery.header.id()).collect(),
-        [selection.incomplete_senders, selection.partial_senders].concat(),
-    )
-}
-
-fn list_partial_senders(state: &CurrentState) -> Vec<MemberId> {
-    state.apply_log().unwrap();
-    state.select_entries(&Filter::default(), 0, false).unwrap().partial_senders
+    records.iter().map(|(_, delivery)| delivery.header.id()).collect()
 }
 
 fn deliver_with_notes(store: &mut TestStore, message: &Message, notes: DeliveryNotes) {
@@ -183,8 +187,7 @@ fn sender_above_its_ceiling_is_named_and_loses_no_stored_entry() {
             drop((store, state));
             let (_store, state) = open_state(&disk, 1);
             let expected = messages[1..=expected_count].iter().chain(&messages[..1]);
-            assert_eq!(read_state(&state, 0).0, list_ids(expected));
-            assert_eq!(list_partial_senders(&state), [MemberId(SMALL_SENDER)]);
+            assert_eq!(read_partial_state(&state, 0), (list_ids(expected), vec![MemberId(SMALL_SENDER)]));
             assert!(!state.is_fetching());
         }
     }
@@ -209,8 +212,8 @@ fn ceiling_follows_the_largest_share_since_the_last_revocation() {
             let attributes = set_subject(&index.to_string()).encode().unwrap();
             store.deliver_messages(&[sign_content(slot, 0, Content { attributes, ..Content::default() })]);
         }
-        let (ids, incomplete_senders) = read_state(&state, 0);
-        assert_eq!((ids.len(), incomplete_senders.is_empty()), (expected_count, expected_count == 100));
+        let (ids, partial_senders) = read_partial_state(&state, 0);
+        assert_eq!((ids.len(), partial_senders.is_empty()), (expected_count, expected_count == 100));
     }
 }
 
@@ -237,7 +240,7 @@ fn entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks() {
         expected.pop_if(|_| !is_kept);
         expected.extend((!is_named).then_some(later));
         let named_senders = Vec::from_iter(is_named.then_some(MemberId(SMALL_SENDER)));
-        assert_eq!(read_state(&state, 0), (list_ids(&expected), named_senders), "{case:?}");
+        assert_eq!(read_partial_state(&state, 0), (list_ids(&expected), named_senders), "{case:?}");
     }
 }
 
@@ -252,7 +255,7 @@ fn partial_fetch_replaces_an_expired_entry_at_the_ceiling() {
     append_gap(&mut store, 80, added.header().slot());
     let fetched = create_fetched_range(&state, get_missing_range(&state), std::slice::from_ref(&added));
     state.run_job(StateJob::Apply(vec![FetchedRange { is_partial: true, ..fetched }]), 1000);
-    assert_eq!(read_state(&state, 1000).0, list_ids([&added]));
+    assert_eq!(read_partial_state(&state, 1000), (list_ids([&added]), vec![MemberId(SMALL_SENDER)]));
 }
 
 #[test]
@@ -304,11 +307,10 @@ fn partial_fetch_deletes_nothing_and_names_the_sender_until_a_complete_one() {
     let fetched = create_fetched_range(&state, get_missing_range(&state), std::slice::from_ref(&added));
     assert!(state.is_fetching());
     state.run_job(StateJob::Apply(vec![FetchedRange { is_partial: true, ..fetched }]), 0);
-    assert_eq!(read_state(&state, 0).0, list_ids([&held, &ended_in_gap, &added]));
-    assert_eq!(list_partial_senders(&state), [MemberId(1)]);
+    assert_eq!(read_partial_state(&state, 0), (list_ids([&held, &ended_in_gap, &added]), vec![MemberId(1)]));
 
     append_gap(&mut store, 10, create_slot(1, 19));
-    assert_eq!((list_partial_senders(&state), state.is_fetching()), (vec![MemberId(1)], false));
+    assert_eq!((read_partial_state(&state, 0).1, state.is_fetching()), (vec![MemberId(1)], false));
     apply_fetch(&state, get_missing_range(&state), &[held.clone(), added.clone()]);
     apply_fetch(&state, get_missing_range(&state), &[]);
     assert_eq!(read_state(&state, 0), (list_ids([&held, &added]), Vec::new()));
@@ -419,7 +421,7 @@ fn queries_write_nothing_and_read_the_entries_on_a_full_disk() {
     let messages = [0, 1, 2].map(|index| sign_update(1, index, set_subject(&index.to_string()), 60_000));
     let read_answer = || {
         let (files, selection) = (list_state_files(&disk), state.select_entries(&Filter::default(), 0, false).unwrap());
-        let answer = (selection.is_stalled, read_selection(&state, selection).0);
+        let answer = (selection.is_stalled, read_ids(&state, &selection));
         assert_eq!(list_state_files(&disk), files);
         answer
     };

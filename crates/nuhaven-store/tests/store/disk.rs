@@ -1,6 +1,6 @@
 //! Real files and threads, and the pinned format.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -65,6 +65,21 @@ fn a_directory_in_use_is_refused() {
     std::fs::write(directory.join("abc.log"), "an operator's file").unwrap();
     TestStore::try_open(DiskFileSystem::open(&directory).unwrap(), create_config(2)).unwrap();
     assert!(directory.join("abc.log").exists());
+}
+
+/// The log holds the payloads of queued updates.
+#[test]
+fn only_the_owner_can_read_the_files_of_a_widened_directory() {
+    for has_direct_writes in [false, true] {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        std::fs::set_permissions(directory.path(), PermissionsExt::from_mode(0o755)).unwrap();
+        let disk = DiskFileSystem::open(directory.path()).unwrap().with_direct_writes(has_direct_writes).unwrap();
+        let mut store = TestStore::try_open(disk, Config { segment_size: 12_000, ..create_config(1) }).unwrap();
+        store.write_sample_log();
+        let entries = directory.path().read_dir().unwrap().map(Result::unwrap);
+        let modes = Vec::from_iter(entries.map(|entry| (entry.file_name(), entry.metadata().unwrap().mode() & 0o777)));
+        assert!(modes.len() > 2 && modes.iter().all(|(_, mode)| *mode == 0o600), "{modes:?}");
+    }
 }
 
 #[test]
