@@ -6,6 +6,7 @@ use nuhaven_proto::types::{MessageId, Seq};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
+use super::rules::NOTES_TIMEOUT_TICKS;
 use super::{Decision, Key, Limits, Notes, RECORD_SIZE, Record, Statement, TIMEOUT_TICKS, Tally, get_chain};
 use crate::confirmed::SharedRange;
 use crate::types::{Checkpoint, Delivery};
@@ -64,6 +65,10 @@ struct Model {
     tick_count: u64,
     /// Whether an honest node has been slow or down for a timeout, which lets a liar turn a record into a gap.
     has_timeouts: bool,
+    /// The ticks of this tally at which an honest node had unread or discarded lines.
+    unread_tick_count: u64,
+    /// The records that a liar has sent to this tally with an unverified link.
+    altered_keys: BTreeSet<Key>,
     counts: BTreeMap<&'static str, usize>,
 }
 
@@ -116,7 +121,7 @@ impl Model {
         };
         let nodes = Vec::from_iter(kinds.into_iter().map(create_node));
         let limits = if rng.random_bool(0.4) { SMALL_LIMITS } else { Limits::default() };
-        let (checkpoint, returned, counts) = Default::default();
+        let (checkpoint, returned, altered_keys, counts) = Default::default();
         let (accept_gap, has_timeouts) = (rng.random(), rng.random_bool(0.3));
         let tally = Tally::new(nodes.len(), confirmation_count, Checkpoint::default(), accept_gap, limits);
         let mut model = Self {
@@ -131,6 +136,8 @@ impl Model {
             returned,
             tick_count: 0,
             has_timeouts,
+            unread_tick_count: 0,
+            altered_keys,
             counts,
         };
         if model.rng.random_bool(0.3) {
@@ -175,6 +182,7 @@ impl Model {
         let checkpoint = self.checkpoint.clone();
         self.tally = Tally::new(self.nodes.len(), self.confirmation_count, checkpoint, self.accept_gap, self.limits);
         self.handle_tick();
+        (self.unread_tick_count, self.altered_keys) = (0, BTreeSet::new());
         (0..self.nodes.len()).for_each(|index| self.open_stream(index));
     }
 
@@ -217,7 +225,10 @@ impl Model {
         match rng.random_range(0..12) {
             0 => return Statement::Passed(key),
             1 | 2 => return Statement::Gap { first_seq: update.key.1, last: key, is_pruned: rng.random() },
-            3 => record.notes = Notes { unverified_links: 1, is_late: true, ..Notes::default() },
+            3 => {
+                record.notes = Notes { unverified_links: 1, is_late: true, ..Notes::default() };
+                self.altered_keys.insert((sender_id, seq));
+            }
             4 => (record.id.0[31], record.delivery.seq, record.delivery.id) = (1, key.1, "forged".into()),
             _ => {}
         }
@@ -239,6 +250,11 @@ impl Model {
     }
 
     fn handle_tick(&mut self) {
+        let has_unread_lines = |(node, state): (&Node, &super::Node)| {
+            let has_discarded = (0..SENDER_COUNT).any(|sender_id| state.window.get_discarded_seq(sender_id).is_some());
+            node.kind == Kind::Honest && (!node.stream.is_empty() || has_discarded)
+        };
+        self.unread_tick_count += u64::from(self.nodes.iter().zip(&self.tally.nodes).any(has_unread_lines));
         self.tick_count += 1;
         self.tally.handle_tick(self.tick_count);
         self.apply_decisions();
@@ -303,9 +319,10 @@ impl Model {
     fn check_delivery(&mut self, delivery: &Delivery) -> Key {
         let key = (delivery.sender_id, delivery.seq);
         let update = self.history.iter().find(|update| update.key == key && update.is_match).expect("it is a match");
-        // Only while an honest node is overdue or paused can a liar make a link unverified.
+        // A liar can make a link unverified only if too few honest nodes have the record, or one stays unread for 2 s.
         let mut restored = delivery.clone();
-        if self.has_timeouts || !self.has_confirmations(key) || self.limits.record_count < UPDATE_COUNT {
+        let lacks_honest_notes = !self.has_confirmations(key) || self.unread_tick_count >= NOTES_TIMEOUT_TICKS;
+        if self.altered_keys.contains(&key) && lacks_honest_notes {
             restored.links.append(&mut restored.unverified_links);
         }
         assert_eq!(restored, update.create_record().delivery);

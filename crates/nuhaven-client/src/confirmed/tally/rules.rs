@@ -9,7 +9,7 @@ use super::statements::{Notes, Stance, Vote};
 use super::{Decision, Key, Stall, TIMEOUT_TICKS, Tally, get_chain, get_chain_end};
 
 /// The wait for equal [`Notes`]: 2 s, in which an update reaches every node. Nothing extends it, because `K` nodes have the record.
-const NOTES_TIMEOUT_TICKS: u64 = TIMEOUT_TICKS / 5;
+pub(super) const NOTES_TIMEOUT_TICKS: u64 = TIMEOUT_TICKS / 5;
 
 impl Tally {
     /// Advances the checkpoint in the chain of `key` as far as `K` nodes have no match in it.
