@@ -107,9 +107,9 @@ The [manual](../docs/oracle.md) has the summary.
 | `checkpoints` | A stream from a checkpoint is the node's log, in order, without what the subscriber has. It gets 410 or a gap only for what the node does not retain |
 | `gaps` | No honest member retained the end of the range while it was connected throughout the last 5 s of the wait. A wait begins anew with each process, and omits the time in which the node was paused or slow. Without pruning there is no gap |
 | `totality` | Every reachable node has what one honest node has delivered, as a record or inside a gap |
-| `totality_time` | It has it within 5 s. After an outage the limit is the backlog's transfer time at 70% of the spare link speed, if that is longer, plus 5 s if nodes prune. In the promise check, a node is `ready` within the same limit |
+| `totality_time` | It has it within 5 s. After an outage the limit is the backlog's transfer time at 70% of the spare link speed, if that is longer, plus 5 s if nodes prune and this one records a gap after the outage. In the promise check, a node is `ready` within the same limit |
 | `latency` | Only in the promise check: an accepted update is delivered within 7 s of its request or of its sender's return. It reaches each node within 2 s at p99, unless that node or the sender has an outage or is within its catch-up time |
-| `liveness` | An update that a reachable node holds, or that its client still requests, is delivered. It fails only after a fault that can cause that failure: pruning excuses only an unknown link, and an unknown outcome after the first request. In the promise check, a member answers unless a fault is listed |
+| `liveness` | An update that a reachable node holds, or that its client still requests, is delivered. It fails only after a fault that can cause that failure: pruning excuses only an unknown link, and an unknown outcome after the first request. A lost disk excuses an unknown outcome, and an unknown link to what it held. `state_full` needs more subjects or bytes than the smallest share. In the promise check, a member answers unless a fault is listed |
 
 `find_state_prefix` checks an answer about the [current state](../docs/current-state.md) against one sender's updates. A test of `nuhaven-node` applies it to ten nodes under load,
 with a long absence, a power loss, a wiped disk, a restore and damaged files. [The fault schedules](state-in-schedules.md) apply it too.
