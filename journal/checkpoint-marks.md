@@ -53,7 +53,7 @@ A marked entry also covers the updates that precede it through `prev`. Entries o
 
 | The node | What a stream does at an earlier record of that sender |
 |---|---|
-| Has not yet delivered the marked incarnation | It waits, and heartbeats report that as lag. After 20 s in which the node is `ready` without lag, it ends with 410. |
+| Has not yet delivered the marked incarnation | It waits, at its start if such a record is pruned, and heartbeats report that as lag. After 20 s in which the node is `ready` without lag, it ends with 410. |
 | Has a gap at the start of that incarnation, or of a preceding one | It answers 410. |
 
-With `accept_gap=true`, the first kind of mark covers no retained record, and is [replaced](bug-E4-subscriber-after-restore.md). The second covers all of the sender's earlier incarnations. Both cover what the node has pruned of them.
+With `accept_gap=true`, the first kind of mark covers nothing, and is [replaced](bug-E4-subscriber-after-restore.md). The second covers all of the sender's earlier incarnations, and always what the node has pruned or skipped of them.

@@ -95,7 +95,7 @@ pub enum StreamError {
     Read(ReadError),
     /// The node lacks the first update of this chain, and retains a record that the checkpoint may cover through it.
     UnknownAncestors(Slot),
-    /// The node has waited in vain for this marked chain, and retains a record that may precede or follow it.
+    /// The node has waited in vain for this marked chain, and has a record or a gap that may precede or follow it.
     LostAncestors(Slot),
     /// The node lacks this seen update of message format 1, and the next record may be another copy of it.
     UnknownCopy(Slot),
@@ -160,6 +160,8 @@ pub struct DeliveryStream {
     compactor: Option<Compactor>,
     /// The pruned ranges that the checkpoint lacks, which precede the records after `cursor`.
     pruned_gaps: VecDeque<SlotRange>,
+    /// Such ranges that an unresolved entry of the checkpoint may cover. The stream waits at `cursor` until there are none.
+    unresolved_gaps: Vec<SlotRange>,
     /// Set if the stream has both a checkpoint and a filter.
     frontier_report: Option<FrontierReport>,
     /// The sorted entries that the client may add to its checkpoint at `cursor`.
@@ -195,6 +197,7 @@ impl DeliveryStream {
             has_checkpoint: false,
             compactor: None,
             pruned_gaps: VecDeque::new(),
+            unresolved_gaps: Vec::new(),
             frontier_report: None,
             unsent_entries: VecDeque::new(),
             reported_position: range.start.position(),
@@ -215,10 +218,10 @@ impl DeliveryStream {
         seen.add_carrier_gaps(reader);
         let (oldest_cursor, mut pruned_slots) = reader.get_pruned_frontier();
         pruned_slots.sort_unstable();
-        let pruned_gaps: VecDeque<_> = (pruned_slots.iter())
+        let (unresolved_gaps, pruned_gaps): (Vec<_>, Vec<_>) = (pruned_slots.iter())
             .filter(|last| options.selects_sender(last.sender))
             .filter_map(|&last| seen.find_unseen(SlotRange { first_index: 0, last }))
-            .collect();
+            .partition(|slots| seen.is_unresolved(slots.last));
         if !pruned_gaps.is_empty() && !options.accept_gap {
             return Err(ReadError::Pruned { oldest_cursor }.into());
         }
@@ -231,8 +234,9 @@ impl DeliveryStream {
         let compactor = options.with_ancestors.then(|| Compactor::new(reader, checkpoint, |slot| seen.contains(slot)));
         let seen_copies = SeenCopies::new(reader, start, &seen, options.accept_gap)?;
         seen.remove_passed_entries(reader, start);
-        let stream = Self::new(reader, options, start..end)?;
-        Ok(Self { seen, seen_copies, has_checkpoint: true, compactor, pruned_gaps, frontier_report, ..stream })
+        let stream =
+            Self { pruned_gaps: pruned_gaps.into(), unresolved_gaps, ..Self::new(reader, options, start..end)? };
+        Ok(Self { seen, seen_copies, has_checkpoint: true, compactor, frontier_report, ..stream })
     }
 
     /// Returns the next output, and runs the reads that it needs on this thread.
@@ -255,7 +259,7 @@ impl DeliveryStream {
             + self.seen_copies.get_memory_size()
             + self.compactor.as_ref().map_or(0, Compactor::get_memory_size)
             + self.frontier_report.as_ref().map_or(0, FrontierReport::get_memory_size)
-            + self.pruned_gaps.len() * size_of::<SlotRange>()
+            + (self.pruned_gaps.len() + self.unresolved_gaps.len()) * size_of::<SlotRange>()
             + self.unsent_entries.len() * size_of::<Slot>()
     }
 
@@ -309,6 +313,9 @@ impl DeliveryStream {
 
     /// Returns `None` if there may be further lines.
     fn select_step(&mut self, reader: &Reader, node: &NodeView) -> Option<Step> {
+        if !self.unresolved_gaps.is_empty() {
+            return self.select_waiting_step(node);
+        }
         let (position, end) = (self.cursor.position(), self.end.unwrap_or_else(|| reader.get_end_cursor()));
         let due_cursor = self.frontier_report.as_ref().and_then(FrontierReport::get_due_cursor);
         if due_cursor.is_some_and(|cursor| position >= cursor.position()) {
@@ -350,6 +357,16 @@ impl DeliveryStream {
         })
     }
 
+    /// Like [`Self::select_step`] while the stream has `unresolved_gaps`.
+    fn select_waiting_step(&mut self, node: &NodeView) -> Option<Step> {
+        if self.options.follow && node.now >= self.heartbeat_time {
+            return Some(Step::Output(Output::Lines(self.encode_heartbeat(node, Vec::new(), Vec::new()))));
+        }
+        let retry_time = self.blocked.as_ref().map(|blocked| blocked.retry_time).filter(|&time| node.now < time);
+        self.read_result = retry_time.is_none().then_some(Err(StreamError::BehindCheckpoint));
+        retry_time.map(|time| Step::Output(Output::Wait(time)))
+    }
+
     /// Returns `end`, or an earlier cursor at which the stream ends or must report its frontier.
     fn limit_end(&self, end: Cursor) -> Cursor {
         let due_cursor = self.frontier_report.as_ref().and_then(FrontierReport::get_due_cursor);
@@ -380,10 +397,14 @@ impl DeliveryStream {
             for slots in take_front(&mut self.pruned_gaps, max_count as usize) {
                 self.options.format.write_gap(&mut output, self.cursor, slots, node.roster);
                 self.options.limit -= 1;
+                if let Some(mark) = self.seen.replace_lost_marks(slots.last) {
+                    output.extend(self.encode_heartbeat(node, Vec::new(), vec![mark]));
+                }
             }
             return output.into();
         }
-        let report = self.frontier_report.as_mut().filter(|_| self.unsent_entries.is_empty());
+        let report =
+            self.frontier_report.as_mut().filter(|_| self.unsent_entries.is_empty() && self.unresolved_gaps.is_empty());
         if let Some(slots) = report.and_then(|report| report.take_entries(self.cursor.position())) {
             self.queue_entries(reader, slots);
         }
@@ -425,6 +446,7 @@ impl DeliveryStream {
         if unresolved_count > 0 {
             self.seen.resolve_entries(reader, is_expired, |sender| self.options.selects_sender(sender))?;
         }
+        self.resolve_gaps(reader)?;
         // A resolved mark may cover most of the log. Only the pruned entries before `cursor` count as passed.
         if self.seen.count_unresolved_senders() < unresolved_count
             && let (oldest_cursor, pruned_slots) = reader.get_pruned_frontier()
@@ -438,6 +460,22 @@ impl DeliveryStream {
         if self.seen.remove_passed_entries(reader, self.cursor) {
             self.covered_position = self.cursor.position();
         }
+        Ok(())
+    }
+
+    /// Ends the wait for `unresolved_gaps` once the checkpoint is resolved for all of them.
+    fn resolve_gaps(&mut self, reader: &Reader) -> Result<(), ReadError> {
+        if self.unresolved_gaps.is_empty()
+            || self.unresolved_gaps.iter().any(|slots| self.seen.is_unresolved(slots.last))
+        {
+            return Ok(());
+        }
+        let unseen = Vec::from_iter(self.unresolved_gaps.iter().filter_map(|&slots| self.seen.find_unseen(slots)));
+        if !unseen.is_empty() && !self.options.accept_gap {
+            return Err(ReadError::Pruned { oldest_cursor: reader.get_oldest_cursor() });
+        }
+        self.pruned_gaps.extend(unseen);
+        (self.unresolved_gaps, self.blocked) = (Vec::new(), None);
         Ok(())
     }
 
@@ -479,6 +517,10 @@ impl DeliveryStream {
                 return Ok(Bytes::new());
             }
             Err(StreamError::Read(error)) if error.is_retryable() => error.into(),
+            Err(StreamError::BehindCheckpoint) => {
+                is_unresolved = true;
+                StreamError::BehindCheckpoint
+            }
             Err(error) => return Err(error),
         };
         let now = node.now;

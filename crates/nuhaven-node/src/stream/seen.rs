@@ -108,7 +108,7 @@ impl SeenSet {
         if self.has_lost_mark(chain) { StreamError::LostAncestors(chain) } else { StreamError::UnknownAncestors(chain) }
     }
 
-    /// Returns the mark that replaces the lost ones above `slot`, for a client that has just got that record.
+    /// Returns the mark that replaces the lost ones above `slot`, for a client that has just got that record or pruned range.
     pub fn replace_lost_marks(&mut self, slot: Slot) -> Option<AncestorsMark> {
         let lost_marks = self.lost_marks.extract_if(slot..=*Slot::range_of(slot.sender).end(), |_| true);
         let covers = Vec::from_iter(lost_marks.map(|mark| mark.seq.0));
@@ -124,7 +124,7 @@ impl SeenSet {
     }
 
     /// Whether an entry that the node cannot resolve yet may cover `slot`.
-    fn is_unresolved(&self, slot: Slot) -> bool {
+    pub fn is_unresolved(&self, slot: Slot) -> bool {
         self.unresolved_ends.get(&slot.sender).is_some_and(|end| slot < end.chain())
     }
 
@@ -138,8 +138,8 @@ impl SeenSet {
         is_selected: impl Fn(MemberId) -> bool,
     ) -> Result<(), StreamError> {
         let (mut entries, mut added_slots) = (self.entries.clone(), Vec::new());
-        // The highest chain at which an ancestry ends early, by sender and by whether the node has stopped waiting.
-        let mut unknown_chains = BTreeMap::<(MemberId, bool), Slot>::new();
+        // By sender, the highest chain at which the ancestry of a resolved mark ends early.
+        let mut unknown_chains = BTreeMap::<MemberId, Slot>::new();
         for entries in entries.chunk_by_mut(|first, second| first.last.sender == second.last.sender) {
             let sender = entries[0].last.sender;
             let (chains, mut traced_chains) = (LazyCell::new(|| Chains::read(reader, sender)), BTreeSet::new());
@@ -157,8 +157,8 @@ impl SeenSet {
                         self.lost_marks.extend((is_expired && !is_recorded).then_some(entry.last));
                         let ancestry = chains.trace_new_ancestry(entry.last, &mut traced_chains);
                         added_slots.extend(ancestry.slots);
-                        if let Some(chain) = ancestry.unknown_chain {
-                            let highest_chain = unknown_chains.entry((sender, is_resolved)).or_insert(chain);
+                        if let Some(chain) = ancestry.unknown_chain.filter(|_| is_resolved) {
+                            let highest_chain = unknown_chains.entry(sender).or_insert(chain);
                             *highest_chain = chain.max(*highest_chain);
                         }
                         is_resolved
@@ -174,23 +174,25 @@ impl SeenSet {
         let unresolved = self.entries.iter().filter(|entry| entry.state != EntryState::Resolved);
         self.unresolved_ends = unresolved.map(|entry| (entry.last.sender, entry.last)).collect();
 
-        // An honest sender's earlier updates are all ancestors. Only for a retained record does the node need certainty.
+        // An honest sender's earlier updates are all ancestors. The node needs certainty only for a retained record, and
+        // for anything below a lost mark.
         let mut pruned_slots = if unknown_chains.is_empty() { Vec::new() } else { reader.get_pruned_frontier().1 };
         pruned_slots.sort_unstable();
         let mut assumed_slots = Vec::new();
-        for ((sender, is_final), unknown_chain) in unknown_chains {
-            let pruned_slots = get_range(&pruned_slots, *Slot::range_of(sender).start()..unknown_chain);
-            assumed_slots.extend_from_slice(pruned_slots);
-            // A client that accepts it gets the retained records again, because they may be new.
-            if self.accept_gap && self.has_lost_mark(unknown_chain) {
+        for (sender, unknown_chain) in unknown_chains {
+            // A client that accepts it gets the records and gaps again, because they may be new.
+            let is_lost = self.has_lost_mark(unknown_chain);
+            if self.accept_gap && is_lost {
                 continue;
             }
-            if is_final && self.find_unknown_chain(unknown_chain).is_none() {
+            let pruned_slots = get_range(&pruned_slots, *Slot::range_of(sender).start()..unknown_chain);
+            assumed_slots.extend_from_slice(pruned_slots);
+            if self.find_unknown_chain(unknown_chain).is_none() {
                 self.gap_ends.insert(sender, unknown_chain);
             }
-            for chain in Chains::read(reader, sender).list_before(unknown_chain).iter().filter(|_| is_final) {
-                let is_unseen = !self.contains(chain.last) && !contains_slot(pruned_slots, chain.last);
-                if is_unseen && !self.accept_gap && is_selected(sender) && has_records(reader, chain)? {
+            for chain in Chains::read(reader, sender).list_before(unknown_chain) {
+                let is_unseen = !self.contains(chain.last) && !self.accept_gap && is_selected(sender);
+                if is_unseen && (is_lost || !contains_slot(pruned_slots, chain.last) && has_records(reader, chain)?) {
                     return Err(self.create_refusal(unknown_chain));
                 }
                 assumed_slots.push(chain.last);

@@ -345,6 +345,65 @@ fn accepted_gap_skips_no_update_below_a_lost_mark_and_replaces_that_mark() {
     assert_eq!((log.now, checkpoint.entries().count()), (start_time, 1));
 }
 
+/// Delivers updates of another chain of `sender` until `log` has pruned its present records, and returns them.
+fn prune_records(log: &mut Log, sender: &mut Sender) -> Vec<Message> {
+    let end_position = log.reader.get_end_cursor().position();
+    sender.restart(0, false);
+    let messages = Vec::from_iter((0..40).map(|_| sender.sign_update(65_536)));
+    log.deliver_messages(&messages);
+    assert!(log.reader.get_oldest_cursor().position() >= end_position, "precondition: the records are pruned");
+    messages
+}
+
+#[test]
+fn pruned_updates_below_a_lost_mark_are_refused_or_reported_as_gaps() {
+    let text_filter = Arc::new(Filter { content_types: vec!["text/plain".into()], ..Filter::default() });
+    for (filter, follow) in [(None, false), (None, true), (Some(text_filter), true)] {
+        let (mut sender, mut log, mut checkpoint, messages) = restore_log_below_mark();
+        (0..10).for_each(|_| drop(sender.restart(0, false)));
+        let last = prune_records(&mut log, &mut sender).pop().unwrap().header().slot();
+        checkpoint.advance(0, last.seq.0);
+        let create_options =
+            |accept_gap| StreamOptions { accept_gap, follow, filter: filter.clone(), ..create_options() };
+        assert!(matches!(log.resume(&mut checkpoint, create_options(false)), Err(StreamError::LostAncestors(_))));
+
+        let mut stream = log.open_stream(&checkpoint, create_options(true)).unwrap();
+        let lines = log.read_lines(&mut stream, Duration::from_secs(60)).unwrap();
+        let skipped_seqs = lines.iter().filter_map(StreamLine::get_seq_range).flat_map(|(_, seqs)| seqs);
+        assert!(skipped_seqs.eq(messages.iter().map(|message| message.header().slot().seq.0)), "{lines:?}");
+        assert_eq!(apply_lines(&mut checkpoint, lines), ["gap", "gap"]);
+        assert_eq!(log.resume(&mut checkpoint, create_options(false)).unwrap(), [""; 0]);
+    }
+}
+
+/// The node is behind the mark at the request, and has pruned an ancestor of it, or also a fork.
+#[test]
+fn mark_that_arrives_later_covers_pruned_ancestors_and_no_pruned_fork() {
+    for has_fork in [false, true] {
+        let mut sender = Sender::new();
+        let mut messages = sender.sign_chains(1);
+        let prev = sender.draft.prev;
+        let forks = if has_fork { sender.sign_chains(1) } else { Vec::new() };
+        sender.draft.prev = prev;
+        let mut log = Log::new(&sender, &[messages.clone(), forks].concat());
+        messages = prune_records(&mut log, &mut sender);
+        let later_messages = sender.sign_chains(1);
+        let mut checkpoint = Checkpoint::default();
+        let seq = later_messages[0].header().slot().seq.0;
+        checkpoint.apply_mark(&AncestorsMark { sender_id: 0, seq, covers: Vec::new() });
+        checkpoint.advance(0, messages[39].header().slot().seq.0);
+
+        let mut stream = log.open_stream(&checkpoint, StreamOptions { follow: true, ..create_options() }).unwrap();
+        let lines = log.read_lines(&mut stream, Duration::from_secs(5)).unwrap();
+        assert_eq!(apply_lines(&mut checkpoint, lines), [""; 0]);
+        log.deliver_messages(&later_messages);
+        let result =
+            log.read_lines(&mut stream, Duration::from_secs(5)).map(|lines| apply_lines(&mut checkpoint, lines));
+        let expected = if has_fork { Err(true) } else { Ok(list_ids(&later_messages[1..])) };
+        assert_eq!(result.map_err(|error| error.is_pruned()), expected);
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue E4")]
 fn known_issue_e4_checkpoint_continues_exactly_after_all_nodes_are_restored() {
@@ -386,6 +445,18 @@ fn mark_covers_the_gaps_of_a_recovering_node_in_either_order() {
         lines.extend(log.read_lines(&mut stream, Duration::from_secs(5)).unwrap());
         assert_eq!(apply_lines(&mut checkpoint, lines), list_ids(&messages[5..]), "{gap_indexes:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue K42")]
+fn known_issue_k42_mark_replaces_the_entries_that_precede_a_gap() {
+    let mut sender = Sender::new();
+    let messages = sender.sign_chains(4);
+    let (mut log, mut checkpoint) = (Log::new(&sender, &[]), Checkpoint::default());
+    [1, 3, 5].into_iter().for_each(|index| log.skip_messages(&messages[index]));
+    log.deliver_messages(&messages[6..]);
+    assert_eq!(log.resume(&mut checkpoint, create_options()).unwrap().len(), 5, "precondition: three gaps are read");
+    assert_eq!(checkpoint.entries().count(), 1, "known issue K42");
 }
 
 #[test]
