@@ -111,9 +111,9 @@ impl Client {
     }
 
     fn list_history(&self, python: Python<'_>, filter: &[u8], record_count: u64) -> PyResult<Vec<u8>> {
-        let options = self.create_stream_options(filter)?;
+        let options = StreamOptions { limit: Some(record_count), ..self.create_stream_options(filter)? };
         block_on(python, async {
-            let stream = self.http.stream_deliveries(&Start::Last(record_count), options).await;
+            let stream = self.http.stream_deliveries(&Start::Before("end".to_owned()), options).await;
             self.read_records(stream.map_err(convert_error)?).await
         })
     }

@@ -27,9 +27,9 @@ pub enum Start {
     Oldest,
     /// The record after this cursor, which is valid only at the node that issued it.
     After(String),
-    /// This many matching records before the end of the log.
+    /// This many matching records before the end of the log. A recovering node refuses it.
     Last(u64),
-    /// [`StreamOptions::limit`] matching records before the record with this cursor, where the stream ends.
+    /// [`StreamOptions::limit`] matching records before the record with this cursor, or before `"end"`, where the stream ends.
     Before(String),
     /// The stream omits the messages in this checkpoint, which is valid at every node of the federation.
     Checkpoint(Checkpoint),

@@ -177,12 +177,12 @@ fn measure_search(record_count: u32, size: usize) -> Result<()> {
     let cited_id = records.iter().find_map(|record| record.links.first()).context("no record has a link")?;
     let (old_cursor, old_time) = (&records[1000].cursor, &records[1000].timestamp);
     let paths = [
-        "deliveries?sender=node-0001&last=100".to_owned(),
-        format!("deliveries?sender=node-{:04}&last=100", LOG_SENDER_COUNT - 1),
-        "deliveries?content_type=image/*&last=100".to_owned(),
-        "deliveries?content_type=image/*&sender=node-0001&last=100".to_owned(),
+        "deliveries?sender=node-0001&last=100&before=end".to_owned(),
+        format!("deliveries?sender=node-{:04}&last=100&before=end", LOG_SENDER_COUNT - 1),
+        "deliveries?content_type=image/*&last=100&before=end".to_owned(),
+        "deliveries?content_type=image/*&sender=node-0001&last=100&before=end".to_owned(),
         "deliveries?content_type=video/mp4".to_owned(),
-        format!("deliveries?until={old_time}&last=100"),
+        format!("deliveries?until={old_time}&last=100&before=end"),
         format!("deliveries?before={old_cursor}&limit=100"),
         format!("messages/{cited_id}/replies"),
     ];

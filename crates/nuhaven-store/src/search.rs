@@ -151,9 +151,12 @@ impl Reader {
         Ok(aliases)
     }
 
-    /// Returns the lowest position of any of `ids`, or 0 unless all of them are retained.
+    /// Returns the lowest position of any of `ids`, or 0 unless all of them are retained and none is late.
     fn find_min_position(&self, ids: &[MessageId]) -> Result<u64, ReadError> {
-        let find_position = |id| Ok(self.shared.find_delivery(Key::Id(id))?.map_or(0, |(position, _)| position));
+        let find_position = |id| {
+            let found = self.shared.find_delivery(Key::Id(id))?.filter(|(_, delivery)| !delivery.notes.is_late);
+            Ok(found.map_or(0, |(position, _)| position))
+        };
         let positions: Result<Vec<_>, ReadError> = ids.iter().copied().map(find_position).collect();
         Ok(positions?.into_iter().min().unwrap_or(0))
     }
@@ -169,7 +172,7 @@ impl Reader {
         if positions.is_empty() {
             return Ok(Vec::new());
         }
-        // A verified link names an earlier delivery.
+        // Only a late record can follow one that cites it.
         let min_position = self.find_min_position(&filter.cited_ids)?;
         positions.start = min_position.clamp(positions.start, positions.end);
         let (unexamined, max_count) = (positions.clone(), options.max_count.clamp(1, MAX_STEP_ENTRY_COUNT));

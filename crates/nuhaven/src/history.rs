@@ -43,7 +43,7 @@ pub async fn print_history(arguments: HistoryArguments, json: bool) -> Result<()
     let client = node.connect()?;
     warn_if_incomplete(&client).await?;
     let options = StreamOptions { filter: filter.into_filter(), ..create_options(&fields, Some(limit)) };
-    let stream = client.stream_deliveries(&before.map_or(Start::Last(limit), Start::Before), options).await?;
+    let stream = client.stream_deliveries(&Start::Before(before.unwrap_or_else(|| "end".to_owned())), options).await?;
     let (record_count, first_cursor) = print_stream(stream, json).await?;
     if let Some(cursor) = first_cursor.filter(|_| record_count == limit) {
         print_diagnostic!("for older records, repeat the command with --before {}", escape_line(&cursor));

@@ -45,7 +45,7 @@ const CHECKPOINT_ENTRY_SIZE: usize = 96;
         (status = 409, description = "The cursor is from another node or from lost history"),
         (status = 410, description = "Records after the cursor are pruned"),
         (status = 429, description = "Too many open streams"),
-        (status = 503, description = "The request has `last` and `follow`, and the node is recovering"),
+        (status = 503, description = "The request has `last` without `before`, and the node is recovering"),
     ),
 )]
 pub async fn list_deliveries(
@@ -69,7 +69,7 @@ pub async fn list_deliveries(
     }
     let page_size = (before.is_some() && after.is_none() && options.limit < u64::MAX).then_some(options.limit);
     let last = last.or(page_size).filter(|_| get_last_event_id(&headers).is_none());
-    if last.is_some() && options.follow {
+    if last.is_some() && before.is_none() {
         check_end_is_present(&api)?;
     }
     let reader = &api.reader;
@@ -250,7 +250,7 @@ async fn retain_changed_slots(api: &Api, range: Range<Cursor>, slots: &mut Vec<S
     Ok(())
 }
 
-/// A client that starts at the end of a recovering node's log would get old messages as new ones.
+/// A client that counts from the end of a recovering node's log would take old messages for the newest ones.
 fn check_end_is_present(api: &Api) -> ApiResult<()> {
     if api.is_recovering() {
         return Err(ApiError::new(503, "recovering", "the node is recovering, so its log may end in the past"));

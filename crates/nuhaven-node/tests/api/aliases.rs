@@ -221,7 +221,7 @@ fn unrepairable_copy_is_one_gap_and_blocks_no_read() {
         expected[damaged_index] = format!("gap {}", { copies[damaged_index].header().slot().seq.0 });
         let read_lines = |request: RequestBuilder| Vec::from_iter(request.read_lines().map(format_line));
         assert_eq!(read_lines(node.get("/v1/deliveries?aliases=true")), expected);
-        assert_eq!(read_lines(node.get("/v1/deliveries?last=2")).last(), expected.last());
+        assert_eq!(read_lines(node.get("/v1/deliveries?last=2&before=end")).last(), expected.last());
         let intact_id = get_id(&copies[1 - damaged_index]);
         assert_eq!(node.get(&format!("/v1/messages/{intact_id}/replies")).read_ids(), [get_id(&reply)]);
         // A client that got the second copy at another node does not get the first as a record.

@@ -67,7 +67,7 @@ fn last_does_not_count_carriers_of_recorded_updates() {
     for last in 0..=2 {
         let expected = &originals.each_ref().map(get_id)[2 - last..];
         for query in ["aliases=false", "aliases=true", "sender=node-0002"] {
-            assert_eq!(node.get(&format!("/v1/deliveries?last={last}&{query}")).read_ids(), expected);
+            assert_eq!(node.get(&format!("/v1/deliveries?last={last}&before=end&{query}")).read_ids(), expected);
         }
         let LogEnd { checkpoint, .. } =
             node.get(&format!("/v1/checkpoint?last={last}&provisional=true")).expect_json(200);
@@ -218,6 +218,13 @@ fn last_0_at_a_recovering_node_is_refused_or_omits_old_messages() {
         assert!(body.contains(&old_id) || body.contains(&new_id), "{body}");
         assert!(!body.contains(&old_id), "{body}");
     }
+}
+
+#[test]
+fn last_at_a_recovering_node_needs_an_explicit_end() {
+    let (network, _) = start_recovering_node();
+    network.nodes[0].get("/v1/deliveries?last=1").expect_problem(503, "recovering");
+    assert_eq!(network.nodes[0].get("/v1/deliveries?last=1&before=end").read_ids(), [""; 0]);
 }
 
 #[test]

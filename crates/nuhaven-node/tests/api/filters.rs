@@ -36,7 +36,7 @@ fn pages_in_both_directions_equal_the_filtered_log() {
     let check_filter = |filter: &str, is_match: &dyn Fn(&Delivery) -> bool| {
         let expected: Vec<_> = log.iter().filter(|record| is_match(record)).cloned().collect();
         assert!(list(filter) == expected, "{filter}");
-        assert_eq!(list(&format!("{filter}&last=2")), expected[expected.len() - 2..]);
+        assert_eq!(list(&format!("{filter}&last=2&before=end")), expected[expected.len() - 2..]);
         assert_eq!(list(&format!("{filter}&after={}&limit=2", expected[0].cursor)), expected[1..3]);
         let range = format!("{filter}&after={}&before={}", expected[0].cursor, expected[2].cursor);
         assert_eq!(list(&range), expected[1..2]);
@@ -68,7 +68,7 @@ fn filtered_stream_reports_the_cursor_that_it_has_reached() {
     let end: LogEnd = node.get("/v1/checkpoint?provisional=true").expect_json(200);
     assert_eq!(node.get("/v1/deliveries?sender=node-0000").expect_status(200).headers()[END_CURSOR_HEADER], end.cursor);
     let filter = Filter { senders: vec!["node-0003".into()], ..Filter::default() };
-    let last_page = node.get("/v1/deliveries?sender=node-0003&last=1").expect_status(200);
+    let last_page = node.get("/v1/deliveries?sender=node-0003&last=1&before=end").expect_status(200);
     let start = Start::After(last_page.headers()[CURSOR_HEADER].to_str().unwrap().to_owned());
     run_async(async {
         let options = StreamOptions { filter, ..StreamOptions::default() };

@@ -23,8 +23,11 @@ fn last_counts_only_the_lines_that_are_sent() {
     node.start();
     let ids = [&first, &copies[0]].map(get_id);
     for last in 0..=3 {
-        assert_eq!(node.get(&format!("/v1/deliveries?last={last}")).read_ids(), ids[ids.len().saturating_sub(last)..]);
-        assert_eq!(node.get(&format!("/v1/deliveries?last={last}&aliases=true")).read_lines().count(), last);
+        assert_eq!(
+            node.get(&format!("/v1/deliveries?last={last}&before=end")).read_ids(),
+            ids[ids.len().saturating_sub(last)..]
+        );
+        assert_eq!(node.get(&format!("/v1/deliveries?last={last}&before=end&aliases=true")).read_lines().count(), last);
     }
 }
 

@@ -222,6 +222,19 @@ fn verified_replies_to_an_original_and_its_alias_are_one_thread() {
 }
 
 #[test]
+fn replies_to_a_late_record_include_those_that_precede_it() {
+    let store = &mut TestStore::try_open(MemoryFileSystem::default(), create_config(1)).unwrap();
+    let late = create_update(0, 0, 0, "", &[]);
+    let cited = late.header().reference();
+    store.commit_records(&[Record::Gap(Gap { first_index: 0, last: cited.slot, last_id: None })]);
+    let notes = DeliveryNotes { unverified_links: 1, ..DeliveryNotes::default() };
+    let reply = deliver_with_notes(store, &create_update(1, 0, 0, "", &[cited]), notes);
+    deliver_with_notes(store, &create_carrier(0, &late), DeliveryNotes { is_late: true, ..DeliveryNotes::default() });
+    let filter = Filter { cited_ids: vec![cited.id], cited_entry: Some(cited), ..Filter::default() };
+    assert_eq!(store.search_ids(&filter), [reply.id]);
+}
+
+#[test]
 fn pruned_start_fails_a_forward_search_and_ends_a_backward_one() {
     let config = Config { max_bytes: MIN_MAX_BYTES, ..Config::new(1) };
     let mut store = TestStore::try_open(MemoryFileSystem::default(), config).unwrap();
