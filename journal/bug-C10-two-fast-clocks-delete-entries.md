@@ -22,4 +22,4 @@ The mutation "a sender's clock deletes entries" changed only the clock of the de
 **Cost.** A sender of expiring entries with ever new subjects now holds its ceiling at every node: up to 320 MiB of disk, and 420 bytes of memory per entry. Queries and listings scan those entries. Neither was measured.
 After a rollback, 0.9.0 removes the expired ones at the sender's next record, before it checks its limit.
 
-**What remains.** [C12](bug-C12-own-listing-omits-live-entry.md) adds the requester's clock. A node that fetches while its own clock and those of the sender and of `feedback_threshold` listers are ahead gets no such entry, and does not name the sender. Liars count among those listers.
+[C12](bug-C12-own-listing-omits-live-entry.md) adds the requester's clock, and [C15](bug-C15-fast-clocks-leave-state-complete.md) covers the case that all are ahead.

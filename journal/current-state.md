@@ -116,7 +116,9 @@ The [manual](../docs/current-state.md) has the summary.
 A record changes only the entry of its subject. A node refuses it, removes that subject's older entry and marks the sender if the sender would grow beyond its ceiling, or if the record may precede a skipped cancellation: it is `late`, or below a gap over another chain of carriers.
 If a record does not fit, it first removes its sender's entries that have expired by both its timestamp and its `delivered_at`, earliest expiry first, until it fits. A listing omits those that have expired by the clocks of the lister and the requester, and by the sender's last entry, unless one listing decides.
 
-A sender is *missing* after a gap, which gives 503, and *partial* after a pass of the fetch without a proof or after a refusal at the ceiling, which names it. A partial sender stays partial during later fetches. Chains of message format 1 have no subjects and mark nothing.
+A sender is *missing* after a gap, which gives 503, and *partial* after a pass of the fetch without a proof or after the ceiling has refused an entry without an expiry, which names it. A refused `late` record and a gap that only a citation causes set both marks. A partial sender stays partial during later fetches. Chains of message format 1 have no subjects and mark nothing.
+
+Each sender also has the latest expiry of an entry that was deleted, refused or omitted from a listing. Before that time by the reader's clock, answers name it and its listings are partial. A pass that only adds entries lowers it.
 
 The fetch after a gap takes 256 entries per round:
 

@@ -36,7 +36,10 @@ impl FalseListings {
         match request {
             StateRequest::List(ranges, requester_micros) => {
                 let (size, seed) = (get_listing_size(ranges.len()), requester_micros.unwrap_or_default() / 1000);
-                StateReply::Listings(ranges.iter().map(|range| Some(self.create_listing(range, size, seed))).collect())
+                StateReply::Listings(
+                    ranges.iter().map(|range| Some(self.create_listing(range, size, seed))).collect(),
+                    Some(u64::MAX),
+                )
             }
             StateRequest::Pull(references) => {
                 let messages = references.iter().filter_map(|reference| self.originals.get(&reference.slot));

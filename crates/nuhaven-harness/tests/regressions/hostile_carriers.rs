@@ -58,7 +58,11 @@ fn create_slot(sender: usize, seq: Seq) -> Slot {
 
 /// Node 0 and [`HOSTILE`] carry an update each, which all members prune. Then `wiped_nodes` lose their disks in turn.
 fn start_with_carrier_gaps(wiped_nodes: Range<usize>) -> Run {
-    let mut run = Script::new(10).with_byzantine(9..10, "silent").with_retention(10_000, &[]).start_run();
+    start_script_with_carrier_gaps(Script::new(10), wiped_nodes)
+}
+
+fn start_script_with_carrier_gaps(script: Script, wiped_nodes: Range<usize>) -> Run {
+    let mut run = script.with_byzantine(9..10, "silent").with_retention(10_000, &[]).start_run();
     run.run_until(2000);
     let carried = run.publish_update(0);
     run.drop_publications(&[0], &[carried]);
@@ -106,6 +110,27 @@ fn invented_prior_below_a_gap_over_carriers_blocks_no_node() {
     let prior = Prior::Other(Some(invent_update(HOSTILE)));
     assert_eq!(count_holders(&mut run, Draft { prior, ..Draft::default() }), HOSTILE);
     run.finish(&[]);
+}
+
+#[test]
+fn gap_over_an_invented_prior_names_its_sender_and_blocks_no_answer_of_the_state() {
+    let mut script = Script::new(10);
+    script.options.state = true;
+    let mut run = start_script_with_carrier_gaps(script, 2..HOSTILE);
+    let invented = MessageRef { slot: create_slot(HOSTILE, Seq::new(1, HIGH_INCARNATION, 0)), id: MessageId([7; 32]) };
+    let slot = create_slot(HOSTILE, Seq::new(2, HIGH_INCARNATION, 0));
+    run.inject_draft(Draft { slot, prior: Prior::Other(Some(invented)), ..Draft::default() });
+    for _ in 0..3 * TOTALITY_MS / 20 {
+        run.run_for(20);
+        assert_eq!((0..HOSTILE).find(|&node| run.simulation.get_engine(node).get_status().is_fetching_state), None);
+    }
+    for node in 0..HOSTILE {
+        assert!(
+            run.list_gaps(node).iter().any(|gap| gap.last == invented.slot),
+            "precondition: node {node} has the gap"
+        );
+        assert_eq!(run.simulation.get_state_answer(node).unwrap().incomplete_senders, [HOSTILE]);
+    }
 }
 
 /// Nodes 0 to 2 have recorded the update, and the others follow their echoes.

@@ -31,6 +31,7 @@ mod script;
 mod searches;
 mod sender_order;
 mod sender_waits;
+mod state_clocks;
 mod state_fetches;
 mod stolen_keys;
 mod stranded_replies;

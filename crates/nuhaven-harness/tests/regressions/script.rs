@@ -86,7 +86,8 @@ impl Script {
             .with_test_writer()
             .try_init();
         let roles = assign_roles(&self.arguments, self.behaviors.clone());
-        let scenario = Scenario::from_parts(&self.arguments, roles, self.publications.clone(), Vec::new());
+        let mut scenario = Scenario::from_parts(&self.arguments, roles, self.publications.clone(), Vec::new());
+        self.options.share_filling_node.into_iter().for_each(|node| scenario.reserve_smallest_shares(node));
         let logs = (0..scenario.node_count()).map(|_| Vec::new()).collect();
         let founder_count = scenario.node_count() - self.options.joining_node_count;
         let is_running = (0..scenario.node_count()).map(|node| node < founder_count).collect();

@@ -22,6 +22,14 @@ const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A search for a link takes time linear in the number of entries.
 const LINK_SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum GapCause {
+    /// No member serves the range.
+    Unserved,
+    /// A decided message names an update that an earlier gap over carriers may have skipped.
+    Cited,
+}
+
 pub struct CurrentState {
     member_id: MemberId,
     store: Box<dyn StateStore>,
@@ -84,11 +92,15 @@ impl CurrentState {
         }
     }
 
-    /// `batch` has the record of a gap of `sender`.
-    pub fn handle_gap(&mut self, sender: MemberId, batch: u64) {
-        self.gap_barrier.raise_batch(batch);
-        self.is_fetching = true;
-        if sender == self.member_id {
+    /// `batch` has the record of a gap up to `last`, and is not yet durable.
+    pub fn handle_gap(&mut self, last: Slot, cause: GapCause, batch: u64) {
+        if cause == GapCause::Cited {
+            self.store.expect_cited_gap(last);
+        } else {
+            self.gap_barrier.raise_batch(batch);
+            self.is_fetching = true;
+        }
+        if last.sender == self.member_id {
             self.own_barrier.raise_batch(batch);
             self.own_share.discard_projections();
         }
@@ -196,13 +208,14 @@ impl CurrentState {
     /// `targets` are the undelivered slots that an honest member has reported as delivered, in ascending order.
     pub fn handle_lag(
         &mut self,
-        now: Duration,
+        now: Now,
         lag: Duration,
         targets: impl Iterator<Item = Slot>,
         recorded: &RecordedUpdates,
     ) {
         self.is_fetching = self.poll_fetching();
-        self.fetch.prefetch.update_cycle(now, lag, targets, recorded);
+        self.store.check_absent_entries(now.unix_micros);
+        self.fetch.prefetch.update_cycle(now.monotonic, lag, targets, recorded);
     }
 
     /// The roster must be confirmed. Other senders' missing ranges wait for `is_ready`, because each further gap would extend them.

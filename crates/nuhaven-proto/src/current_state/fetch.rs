@@ -83,6 +83,10 @@ enum Phase {
 struct Query {
     ranges: Vec<MissingRange>,
     start_time: Duration,
+    /// The wall clock that the requests state.
+    unix_micros: u64,
+    /// The latest expiry that a reply may lack. No honest one is above `unix_micros`.
+    absent_until_micros: u64,
     overdue_senders: BTreeSet<MemberId>,
     /// The members that were asked, with their listings once they have answered.
     replies: BTreeMap<MemberId, Option<Vec<Option<Listing>>>>,
@@ -93,6 +97,7 @@ struct Query {
 
 struct Pulls {
     decisions: Vec<(MissingRange, Decision)>,
+    absent_until_micros: u64,
     /// The entries that the store lacks, each with its size and the listing members that have not been asked for it.
     missing: BTreeMap<MessageRef, (u32, Vec<MemberId>)>,
     /// The deadline and the entries of each unanswered pull.
@@ -141,7 +146,8 @@ impl Fetch {
     pub fn handle_reply(&mut self, rosters: &RosterHistory, peer: MemberId, nonce: u32, reply: StateReply) {
         match (&mut self.phase, reply) {
             _ if nonce != self.nonce => {}
-            (Phase::Listing(Query { ranges, replies, .. }), StateReply::Listings(listings)) => {
+            (Phase::Listing(query), StateReply::Listings(listings, absent_until_micros)) => {
+                let Query { ranges, replies, .. } = query;
                 let is_valid = |(listing, range): (&Option<Listing>, _)| {
                     listing
                         .as_ref()
@@ -152,6 +158,8 @@ impl Fetch {
                     && listings.iter().zip(&*ranges).all(is_valid)
                 {
                     *reply = Some(listings);
+                    let absent_until_micros = absent_until_micros.unwrap_or(u64::MAX).min(query.unix_micros);
+                    query.absent_until_micros = query.absent_until_micros.max(absent_until_micros);
                 }
             }
             (Phase::Pulling(pulls), StateReply::Messages(messages)) => {
@@ -221,8 +229,17 @@ impl Fetch {
         };
         let overdue_senders = self.ranges.iter().map(|range| range.first.sender).filter(is_overdue).collect();
         let (ranges, counts) = (self.ranges.clone(), self.ranges.iter().map(|_| (None, None)).collect());
-        let (start_time, replies, count_timer) = (context.now, BTreeMap::new(), Timer::default());
-        self.advance_query(context, Query { ranges, start_time, overdue_senders, replies, count_timer, counts })
+        let query = Query {
+            ranges,
+            start_time: context.now,
+            unix_micros: context.unix_micros,
+            absent_until_micros: 0,
+            overdue_senders,
+            replies: BTreeMap::new(),
+            count_timer: Timer::default(),
+            counts,
+        };
+        self.advance_query(context, query)
     }
 
     fn advance_query(&mut self, context: &mut FetchContext<'_>, mut query: Query) -> Phase {
@@ -245,7 +262,7 @@ impl Fetch {
         }
         for voter in voters.iter().filter(|voter| voter.is_in_committee || is_committee_late) {
             query.replies.entry(voter.member).or_insert_with(|| {
-                let request = StateRequest::List(query.ranges.clone(), Some(context.unix_micros));
+                let request = StateRequest::List(query.ranges.clone(), Some(query.unix_micros));
                 self.requests.push((voter.member, self.nonce, request));
                 None
             });
@@ -330,7 +347,8 @@ impl Pulls {
                 }
             }
         }
-        Self { decisions, missing, running: BTreeMap::new(), messages: BTreeMap::new() }
+        let absent_until_micros = query.absent_until_micros;
+        Self { decisions, absent_until_micros, missing, running: BTreeMap::new(), messages: BTreeMap::new() }
     }
 
     fn select_pull(&mut self, failed_sources: &BTreeSet<MemberId>) -> Option<(MemberId, Vec<MessageRef>)> {
@@ -366,7 +384,8 @@ impl Pulls {
             }
             let entries = Vec::from_iter(decision.entries.keys().map(|entry| to_reference(&range, entry)));
             let messages = entries.iter().filter_map(|reference| self.messages.remove(reference)).collect();
-            Some(FetchedRange { range, last: decision.last, entries, messages, is_partial: decision.is_partial })
+            let (Decision { last, is_partial, .. }, absent_until_micros) = (decision, self.absent_until_micros);
+            Some(FetchedRange { range, last, entries, messages, is_partial, absent_until_micros })
         };
         self.decisions.into_iter().filter_map(convert).collect()
     }

@@ -26,7 +26,7 @@ mod tests;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-pub(crate) use component::CurrentState;
+pub(crate) use component::{CurrentState, GapCause};
 pub use limit::{Ceilings, StateSize, compute_limit};
 pub(crate) use own_share::{OwnChange, ShareQuery, Stage};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,13 @@ pub trait StateStore: Send {
 
     /// Sets the members that report own updates which this node lacks and nobody confirms. Answers name them.
     fn set_unconfirmed_senders(&mut self, senders: BTreeSet<MemberId>);
+
+    /// Starts or ends the fetch of each sender that may lack an entry which is live at `unix_micros`, and outdates the followers.
+    fn check_absent_entries(&mut self, unix_micros: u64);
+
+    /// Announces a gap up to `last` that only a citation causes. Its fetch blocks no answer, because a hostile sender can
+    /// invent one, and the skipped carriers have had their own fetch.
+    fn expect_cited_gap(&mut self, last: Slot);
 
     /// Returns the end of the durable log.
     fn get_end_position(&self) -> u64;
@@ -129,6 +136,8 @@ pub struct FetchedRange {
     pub messages: Vec<Message>,
     /// Too few members have the range, so these are only the entries that enough of them still hold, and others may exist.
     pub is_partial: bool,
+    /// `entries` may lack those that have expired at this Unix time.
+    pub absent_until_micros: u64,
 }
 
 impl FetchedRange {
@@ -153,8 +162,12 @@ pub enum StateRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StateReply {
-    /// One for each range, which is `None` if the responder has not come that far.
-    Listings(Vec<Option<Listing>>),
+    /// One for each range, which is `None` if the responder has not come that far. Except in release 0.9.0, with the latest
+    /// expiry of an entry that a complete one lacks, in Unix microseconds.
+    Listings(
+        Vec<Option<Listing>>,
+        #[serde(deserialize_with = "crate::appended_field::decode_appended_field")] Option<u64>,
+    ),
     /// The requested originals that are still entries.
     Messages(Vec<Bytes>),
 }
@@ -171,7 +184,7 @@ pub struct Listing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Completeness {
     Complete,
-    /// The responder has found too few holders of the range, or has refused an update at the sender's ceiling.
+    /// The responder has found too few holders of the range, or lacks an entry that is live by the requester's clock.
     Partial,
     /// The responder is fetching the range too.
     Missing,
@@ -197,7 +210,7 @@ impl StatePacket {
                 ranges.len() <= MAX_QUERY_RANGES && ranges.iter().all(|range| range.first.seq <= range.last)
             }
             Self::Request(_, StateRequest::Pull(references)) => references.len() <= MAX_PULL_REFERENCES,
-            Self::Reply(_, StateReply::Listings(listings)) => listings.len() <= MAX_QUERY_RANGES,
+            Self::Reply(_, StateReply::Listings(listings, _)) => listings.len() <= MAX_QUERY_RANGES,
             Self::Reply(_, StateReply::Messages(messages)) => messages.len() <= MAX_PULL_REFERENCES,
         }
     }

@@ -47,6 +47,10 @@ impl StateStore for EmptyStore {
 
     fn set_unconfirmed_senders(&mut self, _: BTreeSet<MemberId>) {}
 
+    fn check_absent_entries(&mut self, _: u64) {}
+
+    fn expect_cited_gap(&mut self, _: Slot) {}
+
     fn get_end_position(&self) -> u64 {
         0
     }
@@ -136,7 +140,7 @@ fn answer_request(request: &StateRequest, listing: Listing, messages: &[&Message
     Some(match request {
         StateRequest::List(_, unix_micros) => {
             assert_eq!(*unix_micros, Some(UNIX_MICROS));
-            StateReply::Listings(vec![Some(listing)])
+            StateReply::Listings(vec![Some(listing)], None)
         }
         StateRequest::Pull(_) => StateReply::Messages(messages.iter().map(|message| message.bytes().clone()).collect()),
     })
@@ -274,6 +278,19 @@ fn failure_causes_are_stored_as_variants_that_release_0_9_0_decodes() {
         let bytes = postcard::to_allocvec(&cause).unwrap();
         assert!(matches!((bytes[0], bytes.len()), (1, 33) | (3, 1)), "{cause:?}: {bytes:?}");
         assert_eq!(postcard::from_bytes(&bytes), Ok(cause));
+    }
+}
+
+#[test]
+fn listings_of_release_0_9_0_may_lack_whatever_has_expired_by_the_requester() {
+    let reply = StatePacket::Reply(1, StateReply::Listings(vec![None], None));
+    let packet = crate::wire::Packet::State(Box::new(reply));
+    let bytes = packet.encode();
+    assert_eq!(crate::wire::Packet::decode(&bytes[..bytes.len() - 1]), Some(packet));
+    for (stated_micros, expected) in [(None, UNIX_MICROS), (Some(u64::MAX), UNIX_MICROS), (Some(7), 7)] {
+        let listing = Listing { end: Seq(0), ..create_listing(Completeness::Complete, &[]) };
+        let fetched = run_fetch(|_, _| Some(StateReply::Listings(vec![Some(listing.clone())], stated_micros)));
+        assert_eq!(fetched.unwrap().absent_until_micros, expected);
     }
 }
 

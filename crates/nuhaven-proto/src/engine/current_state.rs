@@ -5,11 +5,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Engine, NodeState, OutboxEntry, PublishError, PublishRequest, UpdateState};
-use crate::current_state::{CurrentState, OwnChange, ShareQuery, Stage, StateJobResult, StatePacket, StateStore};
+use crate::current_state::{
+    CurrentState, GapCause, OwnChange, ShareQuery, Stage, StateJobResult, StatePacket, StateStore,
+};
 use crate::durability::EntryKind;
 use crate::flow::Allowances;
 use crate::storage::{EntryKey, MAX_ENTRY_SIZE, Record, Recovered};
-use crate::types::{Class, MemberId, Seq, Transmit};
+use crate::types::{Class, MemberId, Seq, Slot, Transmit};
 use crate::verify::Verifier;
 use crate::wire::Packet;
 
@@ -53,7 +55,7 @@ impl Engine {
         state.update_rosters(&self.rosters);
         state.update_barriers(self.durability.last_durable());
         if let Some(lag) = lag {
-            state.handle_lag(now, lag, broadcast.list_delivered_elsewhere(), broadcast.recorded());
+            state.handle_lag(self.now, lag, broadcast.list_delivered_elsewhere(), broadcast.recorded());
         }
         let own_claims =
             self.binder.list_claims().filter(|&(member, chain, _)| member == chain.sender && member != self.member_id);
@@ -124,11 +126,11 @@ impl Engine {
         EntryKind::Revision.decode_entries(recovered).map(|(number, summary)| (Seq(number), summary))
     }
 
-    /// Appends the record of a gap over slots or updates.
-    pub(super) fn append_gap_record(&mut self, sender: MemberId, record: Record<'_>) {
+    /// Appends the record of a gap over slots or updates up to `last`.
+    pub(super) fn append_gap_record(&mut self, last: Slot, cause: GapCause, record: Record<'_>) {
         self.durability.log().append(record);
         if let Some(state) = &mut self.current_state {
-            state.handle_gap(sender, self.durability.log().request_sync());
+            state.handle_gap(last, cause, self.durability.log().request_sync());
         }
     }
 }

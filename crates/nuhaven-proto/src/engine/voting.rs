@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::{Engine, Event, VoterInput};
 use crate::broadcast::{Delivery, Permission};
+use crate::current_state::GapCause;
 use crate::flow::Allowances;
 use crate::history::LogHistory;
 use crate::roster::Role;
@@ -231,17 +232,17 @@ impl Engine {
         changes.decision_times.drain(..).for_each(|time| self.following.record_decision_time(time));
     }
 
-    pub(super) fn append_update_gap(&mut self, gap: Gap) {
+    pub(super) fn append_update_gap(&mut self, gap: Gap, cause: GapCause) {
         tracing::warn!(last = ?gap.last, "skipping updates whose carriers no member serves");
         if gap.last.sender == self.member_id {
             self.handle_own_gap(gap);
         }
-        self.append_gap_record(gap.last.sender, Record::UpdateGap(gap));
+        self.append_gap_record(gap.last, cause, Record::UpdateGap(gap));
     }
 
     fn append_delivery(&mut self, delivery: Delivery) {
         let Delivery { header, gaps, is_repeat, is_second_id, is_late, duplicate_of, unverified_links, .. } = delivery;
-        gaps.into_iter().for_each(|gap| self.append_update_gap(gap));
+        gaps.into_iter().for_each(|gap| self.append_update_gap(gap, GapCause::Cited));
         if is_second_id {
             self.lookups.record_second_id(header.origin());
         }

@@ -4,6 +4,7 @@
 //! voter records a gap only over an update that its own signature cites.
 
 use super::Engine;
+use crate::current_state::GapCause;
 use crate::fence::{Claim, PrepareCount, Proposal};
 use crate::sample::Voter;
 use crate::types::{MemberId, MessageRef, Slot};
@@ -62,6 +63,6 @@ impl Engine {
 
     /// Returns false if `last` is already recorded or skipped.
     fn skip_lost_updates(&mut self, last: Slot) -> bool {
-        self.broadcast.skip_updates(last).map(|gap| self.append_update_gap(gap)).is_some()
+        self.broadcast.skip_updates(last).map(|gap| self.append_update_gap(gap, GapCause::Unserved)).is_some()
     }
 }

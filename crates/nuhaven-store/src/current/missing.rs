@@ -25,7 +25,9 @@ pub struct FetchProgress {
     previous_partial: Option<Seq>,
     /// The value of [`Status::last_partial`] after this pass.
     last_partial: Option<Seq>,
-    /// The pass is for unverified entries without a mark. It only adds: the peers' files may be from that release too.
+    /// The value of [`SenderTable::absent_until_micros`] after a verification.
+    absent_until_micros: u64,
+    /// The pass is for unverified or absent entries without a mark. It only adds: the peers may have lost entries too.
     is_verification: bool,
     min_end: Seq,
     /// The last record of each subject hash since `min_end` was set. No listing overrides it.
@@ -48,11 +50,13 @@ pub fn can_have_subject(seq: Seq) -> bool {
 }
 
 impl FetchProgress {
-    /// Returns `None` if `table` has no mark, and no unverified entry.
+    /// Returns `None` if `table` has no mark, and no unverified or absent entry.
     pub fn new(reader: &Reader, sender: MemberId, table: &SenderTable) -> Option<Self> {
         let (status, min_end) = (table.status, get_recorded_end(reader, sender));
         let is_verification = status == Status::default();
-        let is_unverified = table.is_unverified && can_have_subject(min_end) && !table.is_revoked(min_end);
+        let is_unverified = (table.is_unverified || table.has_absent_entries)
+            && can_have_subject(min_end)
+            && !table.is_revoked(min_end);
         let last = status.last_missing.max(status.last_partial).or(is_unverified.then_some(min_end))?;
         let state = reader.shared.state.read();
         // A member that has skipped the carrier of `min_end` may know only the carrier's slot.
@@ -67,6 +71,7 @@ impl FetchProgress {
             last,
             previous_partial,
             last_partial: None,
+            absent_until_micros: 0,
             is_verification,
             min_end,
             updated_subjects,
@@ -130,7 +135,21 @@ impl Transaction<'_> {
     /// `last` is the last slot of a gap, or of a chain's pruned records.
     pub fn apply_gap(&mut self, last: Slot) {
         self.table.get_sender(last.sender).record_gap(last);
+        if self.table.cited_gaps.remove(&last) { self.mark_unproven(last) } else { self.mark_missing(last) }
+    }
+
+    /// Like [`Self::mark_missing`] for a cause that a hostile sender can create at every node. Answers name the sender during
+    /// the fetch, and wait for it only if the sender was missing already.
+    pub fn mark_unproven(&mut self, last: Slot) {
+        let previous = self.table.get_status(last.sender);
         self.mark_missing(last);
+        if previous.last_missing.is_none() {
+            let last_missing = self.table.get_status(last.sender).last_missing;
+            self.set_status(
+                last.sender,
+                Status { last_missing, last_partial: previous.last_partial.max(last_missing) },
+            );
+        }
     }
 
     /// Makes the entries of a sender up to `last` subject to a fetch.
@@ -150,6 +169,17 @@ impl Transaction<'_> {
         match &mut self.table.get_sender(sender).fetch {
             Some(fetch) => fetch.last_partial = fetch.last_partial.max(Some(seq)),
             None => self.restart_fetch(sender),
+        }
+    }
+
+    /// Records that the table lacks an entry of `sender` that expires at `expires_micros`.
+    pub fn mark_absent(&mut self, sender: MemberId, expires_micros: u64) {
+        let table = self.table.get_sender(sender);
+        if let Some(fetch) = &mut table.fetch {
+            fetch.absent_until_micros = fetch.absent_until_micros.max(expires_micros);
+        }
+        if expires_micros > table.absent_until_micros {
+            self.apply_change(Change::from_absence(sender, expires_micros));
         }
     }
 
@@ -242,6 +272,13 @@ impl Transaction<'_> {
         }
 
         progress.first = Seq(last.0.saturating_add(1));
+        if !progress.is_verification {
+            self.mark_absent(sender, fetched.absent_until_micros);
+        }
+        // After a page that only adds, an entry is absent if both the table and the listings have lacked it.
+        let absent_until_micros = self.table.get_sender(sender).absent_until_micros;
+        let unlisted_micros = if is_partial { u64::MAX } else { fetched.absent_until_micros };
+        progress.absent_until_micros = progress.absent_until_micros.max(absent_until_micros.min(unlisted_micros));
         progress.last_partial = progress.last_partial.max((is_partial && !progress.is_verification).then_some(last));
         let status = self.table.get_sender(sender).status;
         if last < progress.last {
@@ -250,6 +287,9 @@ impl Transaction<'_> {
         }
         if progress.last_partial.is_some() && status.last_partial.is_none() {
             tracing::warn!(%sender, "too few members have this sender's pruned updates, so its current state may lack some");
+        }
+        if progress.is_verification && progress.absent_until_micros < absent_until_micros {
+            self.apply_change(Change::from_absence(sender, progress.absent_until_micros));
         }
         self.table.get_sender(sender).is_unverified &= !progress.is_verification;
         self.set_status(sender, Status { last_missing: None, last_partial: progress.last_partial });

@@ -82,7 +82,7 @@ pub struct StateSelection {
     pub generation: u64,
     /// The selected senders whose entries are being fetched.
     pub incomplete_senders: Vec<MemberId>,
-    /// The selected senders of which entries are lost or refused, and may be absent or outdated.
+    /// The selected senders of which live entries are lost, deleted or refused, and may be absent or outdated.
     pub partial_senders: Vec<MemberId>,
     /// The table is behind the log, because its files cannot be read or written in time.
     pub is_stalled: bool,
@@ -186,6 +186,7 @@ impl CurrentState {
                     Completeness::Complete if !sender_table.may_have_revoked_entry(sender, &rosters) => {}
                     _ => incomplete_senders.push(sender),
                 }
+                partial_senders.extend((unix_micros < sender_table.absent_until_micros).then_some(sender));
                 let overlay = table.overlay.as_ref().filter(|_| is_behind || coverage == Completeness::Missing);
                 let matches = sender_table.entries.iter_unordered().filter(|entry| {
                     unix_micros < entry.expires_micros

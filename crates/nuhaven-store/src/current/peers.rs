@@ -9,7 +9,8 @@ use nuhaven_proto::current_state::{
 use nuhaven_proto::roster::RosterHistory;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
-use super::missing::{get_recorded_end, has_reached_slot};
+use super::missing::{FetchProgress, get_recorded_end, has_reached_slot};
+use super::table::SenderTable;
 use super::transaction::Transaction;
 use super::{CurrentState, SelectedEntry, Table};
 use crate::{Filter, ReadError};
@@ -36,6 +37,25 @@ impl<F: FnMut(StateJob) + Send> StateStore for EngineStateStore<F> {
             table.write().unconfirmed_senders = senders;
             self.0.outdate_followers();
         }
+    }
+
+    fn check_absent_entries(&mut self, unix_micros: u64) {
+        let (reader, table) = (&self.0.reader, &self.0.reader.shared.current_table);
+        let has_changed = |table: &SenderTable| table.has_absent_entries != (unix_micros < table.absent_until_micros);
+        if !table.read().senders.values().any(has_changed) {
+            return;
+        }
+        for (&sender, table) in table.write().senders.iter_mut().filter(|(_, table)| has_changed(table)) {
+            table.has_absent_entries ^= true;
+            if table.status == Default::default() {
+                table.fetch = FetchProgress::new(reader, sender, table);
+            }
+        }
+        self.0.outdate_followers();
+    }
+
+    fn expect_cited_gap(&mut self, last: Slot) {
+        self.0.reader.shared.current_table.write().cited_gaps.insert(last);
     }
 
     fn get_end_position(&self) -> u64 {
@@ -111,10 +131,9 @@ impl CurrentState {
     /// A requester asks again after a failure, and so does this node's own fetch.
     pub fn run_job(&self, job: StateJob, unix_micros: u64) -> StateJobResult {
         match job {
-            StateJob::Answer(StateRequest::List(ranges, requester_micros)) => {
-                let unix_micros = unix_micros.min(requester_micros.unwrap_or(u64::MAX));
-                StateJobResult::Answered(self.list_ranges(&ranges, unix_micros).ok().map(StateReply::Listings))
-            }
+            StateJob::Answer(StateRequest::List(ranges, requester_micros)) => StateJobResult::Answered(
+                self.list_ranges(&ranges, unix_micros, requester_micros.unwrap_or(unix_micros)).ok(),
+            ),
             StateJob::Answer(StateRequest::Pull(references)) => {
                 StateJobResult::Answered(Some(StateReply::Messages(self.read_originals(&references))))
             }
@@ -140,7 +159,12 @@ impl CurrentState {
         StateJobResult::Applied
     }
 
-    fn list_ranges(&self, ranges: &[MissingRange], unix_micros: u64) -> Result<Vec<Option<Listing>>, ReadError> {
+    fn list_ranges(
+        &self,
+        ranges: &[MissingRange],
+        unix_micros: u64,
+        requester_micros: u64,
+    ) -> Result<StateReply, ReadError> {
         // This precedes the application of the log, so that the table has come at least as far.
         let has_reached = |range: &MissingRange| {
             // A gap over carriers may record none of their originals. The requester's last carrier then stands for `min_end`.
@@ -159,16 +183,26 @@ impl CurrentState {
         let reached = Vec::from_iter(ranges.iter().map(|range| has_reached(range).then_some(range)));
         self.use_updater(|_| {
             let (rosters, table) = (self.rosters.lock().1.clone(), self.reader.shared.current_table.read());
-            let create_listing = |range: &MissingRange| {
+            let mut absent_until_micros = 0;
+            let mut create_listing = |range: &MissingRange| {
                 let Slot { sender, seq: first } = range.first;
                 rosters.current().roster().get_active(sender)?;
-                let (completeness, table) =
+                let (mut completeness, table) =
                     (table.get_status(sender).get_completeness(first), table.senders.get(&sender));
                 // A fetch need not pull what has expired by the clocks of the sender, the requester and this node. If one
                 // listing decides, those can be two hosts, so it omits nothing.
                 let is_decisive = rosters.current().roster().thresholds.feedback_threshold == 1;
-                let expired_micros =
-                    table.filter(|_| !is_decisive).map(|table| table.get_last_timestamp_micros().min(unix_micros));
+                let expired_micros = table
+                    .filter(|_| !is_decisive)
+                    .map(|table| table.get_last_timestamp_micros().min(unix_micros).min(requester_micros));
+                match table.filter(|_| completeness == Completeness::Complete) {
+                    Some(table) if requester_micros < table.absent_until_micros => completeness = Completeness::Partial,
+                    Some(table) => {
+                        let omitted_micros = table.find_last_expiry(expired_micros.unwrap_or(0));
+                        absent_until_micros = omitted_micros.max(table.absent_until_micros).max(absent_until_micros);
+                    }
+                    None => {}
+                }
                 let entries = table.into_iter().flat_map(|table| table.entries.iter_range(first..=range.last));
                 let entries = entries.filter(|entry| Some(entry.expires_micros) > expired_micros);
                 let entries =
@@ -176,7 +210,8 @@ impl CurrentState {
                 let entries = entries.take(get_listing_size(ranges.len())).collect();
                 Some(Listing { completeness, end: get_recorded_end(&self.reader, sender), entries })
             };
-            Ok(reached.into_iter().map(|range| create_listing(range?)).collect())
+            let listings = reached.into_iter().map(|range| create_listing(range?)).collect();
+            Ok(StateReply::Listings(listings, Some(absent_until_micros)))
         })
     }
 

@@ -54,6 +54,9 @@ impl Transaction<'_> {
             let revoked_seqs = Vec::from_iter(seqs.take_while(|&seq| table.is_revoked(seq)));
             let [last_missing, last_partial] = [table.status.last_missing, table.status.last_partial]
                 .map(|last| last.filter(|&seq| !table.is_revoked(seq)));
+            if table.absent_until_micros > 0 && table.is_revoked(get_recorded_end(self.reader, sender)) {
+                self.apply_change(Change::from_absence(sender, 0));
+            }
             revoked_seqs.into_iter().for_each(|seq| self.apply_change(Change::Remove(sender, seq)));
             self.set_status(sender, Status { last_missing, last_partial });
             self.restart_fetch(sender);

@@ -125,10 +125,19 @@ impl Status {
 pub enum Change<'a> {
     /// It replaces the entry with that subject.
     Insert(MemberId, Cow<'a, IndexEntry>),
+    /// No entry has roster version 0, so that is free for [`Self::from_absence`].
     Remove(MemberId, Seq),
     Status(MemberId, Status),
     /// It sets [`SenderTable::revoking_version`].
     Revocation(MemberId, u16),
+}
+
+impl Change<'_> {
+    /// Returns the change that sets [`SenderTable::absent_until_micros`], rounded up to a millisecond. Its `seq` is that number
+    /// of milliseconds plus 1, and release 0.9.0 reads it as no change.
+    pub fn from_absence(sender: MemberId, absent_until_micros: u64) -> Self {
+        Self::Remove(sender, Seq((absent_until_micros.div_ceil(1000) + 1).min(Seq::new(1, 0, 0).0 - 1)))
+    }
 }
 
 #[derive(Default)]
@@ -143,7 +152,12 @@ pub struct SenderTable {
     pub revoking_version: u16,
     /// The files are from release 0.9.0, which could lose entries without a mark, and no pass has listed them since.
     pub is_unverified: bool,
-    /// Present while [`Self::status`] has a mark, or the entries are unverified.
+    /// The latest expiry of an entry that the ceiling has deleted or refused, or that a fetch has omitted. Any clock may have
+    /// been ahead at that time, so the entries are complete only at or after this one.
+    pub absent_until_micros: u64,
+    /// The clock was before `absent_until_micros` at its last check.
+    pub has_absent_entries: bool,
+    /// Present while [`Self::status`] has a mark, or entries are unverified or absent.
     pub fetch: Option<FetchProgress>,
     /// The last update with a subject that this process has applied.
     pub last_seq: Seq,
@@ -178,6 +192,14 @@ impl SenderTable {
         self.entries.iter_range(..).next_back().map_or(0, |entry| entry.summary.get_timestamp_micros())
     }
 
+    /// Returns the latest expiry at or before `unix_micros`, or 0.
+    pub fn find_last_expiry(&self, unix_micros: u64) -> u64 {
+        self.by_expiry
+            .range(..=(unix_micros, Seq(u64::MAX)))
+            .next_back()
+            .map_or(0, |(&(expires_micros, _), _)| expires_micros)
+    }
+
     /// Yields the `seq` and the size of each entry, in the order of their expiries.
     pub fn iter_expired(&self, unix_micros: u64) -> impl Iterator<Item = (Seq, StateSize)> {
         let expired = self.by_expiry.range(..=(unix_micros, Seq(u64::MAX)));
@@ -200,6 +222,8 @@ pub struct Table {
     pub transitions: Transitions,
     /// The members that report own updates which the log lacks, and for which it has no gap.
     pub unconfirmed_senders: BTreeSet<MemberId>,
+    /// The last slots of the unapplied gaps that only a citation has caused.
+    pub cited_gaps: BTreeSet<Slot>,
     /// The records that the fetches have counted toward their limit of remembered subjects.
     pub updated_subject_count: usize,
     /// Present while the node has entries that are ahead of its log.
@@ -264,6 +288,9 @@ impl Table {
     pub fn apply_change(&mut self, change: Change<'_>) {
         match change {
             Change::Insert(sender, entry) => self.insert_entry(sender, entry.into_owned()),
+            Change::Remove(sender, seq @ Seq(1..)) if seq.roster_version() == 0 => {
+                self.get_sender(sender).absent_until_micros = (seq.0 - 1) * 1000;
+            }
             Change::Remove(sender, seq) => self.remove_entry(sender, seq),
             Change::Status(sender, status) => self.get_sender(sender).status = status,
             Change::Revocation(sender, version) => self.get_sender(sender).revoking_version = version,

@@ -70,11 +70,16 @@ impl Transaction<'_> {
         } else if let Some(previous_seq) = previous_seq {
             self.apply_change(Change::Remove(sender, previous_seq));
         }
-        if is_refused && !is_excluded {
+        if !has_room
+            && !is_excluded
+            && let Some(expires_micros) = values.expires_micros.filter(|_| is_in_order)
+        {
+            self.mark_absent(sender, expires_micros);
+        } else if is_refused && !is_excluded {
             if is_in_order || self.table.get_sender(sender).status.last_partial.is_some() {
                 self.mark_partial(slot);
             } else {
-                self.mark_missing(slot);
+                self.mark_unproven(slot);
             }
         }
     }
@@ -89,10 +94,11 @@ impl Transaction<'_> {
         expired_micros: u64,
     ) -> bool {
         while !self.has_room(sender, subject_hash, size) {
-            let Some((seq, _)) = self.table.get_sender(sender).iter_expired(expired_micros).next() else {
-                return false;
-            };
+            let table = self.table.get_sender(sender);
+            let first = table.iter_expired(expired_micros).next().and_then(|(seq, _)| table.entries.get(seq));
+            let Some(&IndexEntry { seq, expires_micros, .. }) = first else { return false };
             self.apply_change(Change::Remove(sender, seq));
+            self.mark_absent(sender, expires_micros);
         }
         true
     }

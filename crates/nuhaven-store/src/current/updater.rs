@@ -82,6 +82,9 @@ impl Updater {
                 if table.status != Status::default() {
                     block.add_change(&Change::Status(sender, table.status));
                 }
+                if table.absent_until_micros > 0 {
+                    block.add_change(&Change::from_absence(sender, table.absent_until_micros));
+                }
                 if table.revoking_version > 0 {
                     block.add_change(&Change::Revocation(sender, table.revoking_version));
                 }

@@ -114,7 +114,14 @@ fn create_fetched_range(state: &CurrentState, range: MissingRange, listed: &[Mes
     let entries = listed.iter().map(|message| message.header().reference()).collect();
     let store = EngineStateStore(state.clone(), drop);
     let messages = listed.iter().filter(|message| !store.contains_entry(message.header().reference()));
-    FetchedRange { range, last: range.last, entries, messages: messages.cloned().collect(), is_partial: false }
+    FetchedRange {
+        range,
+        last: range.last,
+        entries,
+        messages: messages.cloned().collect(),
+        is_partial: false,
+        absent_until_micros: 0,
+    }
 }
 
 fn apply_fetch(state: &CurrentState, range: MissingRange, messages: &[Message]) {
@@ -219,14 +226,14 @@ fn ceiling_follows_the_largest_share_since_the_last_revocation() {
 
 #[test]
 fn entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks() {
-    // The last two values say whether the entry with the earliest expiry remains, and whether the sender is named.
+    // The last two values say whether the entry with the earliest expiry remains, and whether the update is refused.
     let cases = [
         (79, 1000, 1000, true, false),
         (80, 1000, 0, true, true),
         (80, 1, 1000, true, true),
         (80, 1000, 1000, false, false),
     ];
-    for case @ (entry_count, timestamp_micros, delivered_at_micros, is_kept, is_named) in cases {
+    for case @ (entry_count, timestamp_micros, delivered_at_micros, is_kept, is_refused) in cases {
         let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
         let mut expected = Vec::from_iter((0..entry_count).map(|index| {
             let (subject, expires_micros) = (index.to_string(), Some(600 - u64::from(index)));
@@ -238,9 +245,40 @@ fn entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks() {
         let later = sign_content(create_slot(SMALL_SENDER, entry_count), timestamp_micros, content);
         deliver_with_notes(&mut store, &later, DeliveryNotes { delivered_at_micros, ..DeliveryNotes::default() });
         expected.pop_if(|_| !is_kept);
-        expected.extend((!is_named).then_some(later));
-        let named_senders = Vec::from_iter(is_named.then_some(MemberId(SMALL_SENDER)));
+        expected.extend((!is_refused).then_some(later));
+        let named_senders = Vec::from_iter((is_refused || !is_kept).then_some(MemberId(SMALL_SENDER)));
         assert_eq!(read_partial_state(&state, 0), (list_ids(&expected), named_senders), "{case:?}");
+        assert_eq!(read_partial_state(&state, 1000).1, [], "{case:?}");
+    }
+}
+
+#[test]
+fn refused_entry_names_its_sender_until_its_expiry_across_compactions_and_restarts() {
+    let disk = MemoryFileSystem::default();
+    let (mut store, state) = open_state(&disk, 0);
+    store.deliver_messages(&Vec::from_iter((0..81).map(|index| {
+        let subject = index.to_string();
+        sign_update(SMALL_SENDER, index, AttributeValues { expires_micros: Some(5000), ..set_subject(&subject) }, 10)
+    })));
+    for index in 0..500 {
+        store.deliver_messages(&[sign_update(1, index, set_subject("map"), 65_536)]);
+        state.apply_log().unwrap();
+    }
+    state.sync_files().unwrap();
+    assert!(list_state_files(&disk)[0].0 > FileId::State(0), "precondition: the first file is removed");
+    drop((store, state));
+    let (_store, state) = open_state(&disk, 1);
+    let range = MissingRange { first: create_slot(SMALL_SENDER, 0), last: create_slot(0, 80).seq, min_end: Seq(0) };
+    for (unix_micros, expected) in [(4999, Completeness::Partial), (5000, Completeness::Complete)] {
+        assert_eq!(read_partial_state(&state, unix_micros).1.is_empty(), expected == Completeness::Complete);
+        let job = StateJob::Answer(StateRequest::List(vec![range], Some(unix_micros)));
+        let StateJobResult::Answered(Some(StateReply::Listings(listings, absent_until_micros))) =
+            state.run_job(job, 9000)
+        else {
+            panic!("expected listings");
+        };
+        assert_eq!(listings[0].as_ref().unwrap().completeness, expected);
+        assert!(expected == Completeness::Partial || absent_until_micros == Some(5000), "{absent_until_micros:?}");
     }
 }
 
@@ -273,7 +311,7 @@ fn listing_omits_the_entries_that_have_expired_by_three_clocks() {
     let list_entry_ids = |unix_micros, requester_micros| match state
         .run_job(StateJob::Answer(StateRequest::List(vec![range], requester_micros)), unix_micros)
     {
-        StateJobResult::Answered(Some(StateReply::Listings(mut listings))) => {
+        StateJobResult::Answered(Some(StateReply::Listings(mut listings, _))) => {
             Vec::from_iter(listings.remove(0).unwrap().entries.iter().map(|entry| entry.id))
         }
         _ => panic!("expected listings"),
@@ -337,7 +375,7 @@ fn record_that_may_precede_a_skipped_cancellation_revives_no_entry() {
         apply_fetch(&state, get_missing_range(&state), &[]);
         let closure = sign_update(1, 0, set_subject("road/9"), 10);
         deliver_with_notes(&mut store, &closure, DeliveryNotes { is_late, ..DeliveryNotes::default() });
-        assert_eq!(read_state(&state, 0), (Vec::new(), vec![MemberId(1)]));
+        assert_eq!(read_partial_state(&state, 0), (Vec::new(), vec![MemberId(1)]));
         // The peers decide, and here no cancellation has followed.
         apply_fetch(&state, get_missing_range(&state), std::slice::from_ref(&closure));
         assert_eq!(read_state(&state, 0), (list_ids([&closure]), Vec::new()));
@@ -361,7 +399,8 @@ fn member_that_has_skipped_a_carrier_lists_its_entry_for_a_rebuild() {
     disk.flip_bit(FileId::State(0), 100, 0).unwrap();
     assert!(matches!(state.read_by_id(original.header().id()), Err(ReadError::EntryChanged)));
     let request = StateRequest::List(vec![get_missing_range(&state)], None);
-    let StateJobResult::Answered(Some(StateReply::Listings(listings))) = lister.run_job(StateJob::Answer(request), 0)
+    let StateJobResult::Answered(Some(StateReply::Listings(listings, _))) =
+        lister.run_job(StateJob::Answer(request), 0)
     else {
         panic!("expected listings");
     };
