@@ -21,6 +21,7 @@
 
 **Tests.** Both of `state_clocks.rs` fail without the fix. `refused_entry_names_its_sender_until_its_expiry_across_compactions_and_restarts` and `listings_of_release_0_9_0_may_lack_whatever_has_expired_by_the_requester` cover the files and the packet.
 `entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks` expected no name after the deletion of a live entry, which was the bug.
+The two mutations in which one clock deletes at the ceiling now give a named sender and no wrong answer, so that test catches them instead of the oracle.
 
 **Cost.** Up to 11 bytes per reply, 10 per deletion at the ceiling, and a scan of the senders every 100 ms. After a fetch from liars or from 0.9.0, a step back of the clock names those senders until the next pass.
 

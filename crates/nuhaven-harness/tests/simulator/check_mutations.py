@@ -25,6 +25,8 @@ FAULTS_TEST = "simulator::oracle::roster_change_restart_and_disk_loss_under_load
 STATE_TEST = "simulator::oracle::current_state_outlasts_a_fast_clock_and_a_gap"
 SHARE_TEST = "simulator::oracle::honest_sender_stays_complete_while_it_fills_a_changing_share"
 OVERFLOW_TEST = "simulator::oracle::overflowing_sender_is_named_and_one_fast_clock_deletes_no_entry"
+CEILING_TEST = "store::current_state::sender_above_its_ceiling_is_named_and_loses_no_stored_entry"
+DELETION_TEST = "store::current_state::entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks"
 URGENT_TEST = "simulator::oracle::urgent_update_passes_only_routine_updates_with_other_subjects"
 PRUNING_TEST = "simulator::oracle::node_that_returns_after_pruning_has_gaps_only_if_no_member_retains_the_history"
 
@@ -280,21 +282,26 @@ MUTATIONS = [
         "../../nuhaven-store/src/current/transaction.rs",
         "header.timestamp_micros().min(notes.delivered_at_micros)",
         "header.timestamp_micros()",
-        OVERFLOW_TEST,
-        "CurrentState",
+        DELETION_TEST,
     ),
     Mutation(
         "a receiver's clock alone deletes entries at the ceiling",
         "../../nuhaven-store/src/current/transaction.rs",
         "header.timestamp_micros().min(notes.delivered_at_micros)",
         "notes.delivered_at_micros",
-        OVERFLOW_TEST,
-        "CurrentState",
+        DELETION_TEST,
+    ),
+    Mutation(
+        "an overflow without an expiry names no sender",
+        "../../nuhaven-store/src/current/transaction.rs",
+        "is_refused && !is_excluded",
+        "false",
+        CEILING_TEST,
     ),
     Mutation(
         "an overflow names no sender",
-        "../../nuhaven-store/src/current/transaction.rs",
-        "is_refused && !is_excluded",
+        "../../nuhaven-store/src/current/missing.rs",
+        "expires_micros > table.absent_until_micros",
         "false",
         OVERFLOW_TEST,
         "CurrentState",
