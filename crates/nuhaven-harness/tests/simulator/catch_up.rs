@@ -80,11 +80,24 @@ fn backlog_is_fetched_under_load_with_a_small_log() {
     }
 }
 
+fn start_satellite_outage(seed: u64) -> Simulation {
+    let mut scenario = create_scenario(&format!("--duration 65 --fault-duration 60 --seed {seed}"));
+    scenario.roles[scenario.faults[0].nodes[0]].is_satellite = true;
+    Simulation::new(scenario, Options::default()).unwrap()
+}
+
 #[test]
 fn satellite_node_catches_up_at_link_speed() {
-    let mut scenario = create_scenario("--duration 65 --fault-duration 60");
-    scenario.roles[scenario.faults[0].nodes[0]].is_satellite = true;
-    Simulation::new(scenario, Options::default()).unwrap().assert_all_delivered();
+    start_satellite_outage(1).assert_all_delivered();
+}
+
+#[test]
+#[should_panic(expected = "known issue K40")]
+fn known_issue_k40_satellite_node_misses_its_time_limit_with_some_seeds() {
+    for seed in 2..14 {
+        let max_totality_ms = start_satellite_outage(seed).finish().max_totality_ms;
+        assert!(max_totality_ms <= 5000.0, "known issue K40: max_totality_ms is {max_totality_ms} with seed {seed}");
+    }
 }
 
 #[test]
@@ -174,24 +187,35 @@ fn backlog_arrives_near_the_speed_of_a_slow_link_and_oldest_first() {
     }
 }
 
-/// The node is configured for 200 Mbit/s, and its link carries 0.5. The catch-up takes 1.3 to 1.6 times the transfer time,
-/// depending on which packets are lost, so a single seed would pass or fail by chance.
-#[test]
-fn first_pulls_do_not_overload_a_link_far_below_its_configured_speed() {
+/// The node is configured for 200 Mbit/s, and its link carries 0.5. Returns the duration of its catch-up in steps of 0.75 times
+/// the transfer time.
+fn count_steps_of_slow_catch_up(seed: u64) -> usize {
     let (message_count, downlink) = (25, 62_500);
     let step_time = Duration::from_millis(message_count * 65_536_000 / downlink) * 3 / 4;
-    let mut step_counts = Vec::from_iter((1..=15).map(|seed| {
-        let mut script = Script::new();
-        script.arguments.seed = seed;
-        let mut simulation = restart_script_behind_backlog(script, message_count, downlink);
-        let step_count = (1..=10).find(|_| {
-            simulation.run_for(step_time);
-            simulation.get_engine(0).get_counters().delivered_messages == message_count
-        });
-        step_count.unwrap_or_else(|| panic!("the catch-up of seed {seed} has stalled"))
-    }));
+    let mut script = Script::new();
+    script.arguments.seed = seed;
+    let mut simulation = restart_script_behind_backlog(script, message_count, downlink);
+    let step_count = (1..=10).find(|_| {
+        simulation.run_for(step_time);
+        simulation.get_engine(0).get_counters().delivered_messages == message_count
+    });
+    step_count.unwrap_or_else(|| panic!("the catch-up of seed {seed} has stalled"))
+}
+
+#[test]
+fn first_pulls_do_not_overload_a_link_far_below_its_configured_speed() {
+    let mut step_counts = Vec::from_iter((1..=15).map(count_steps_of_slow_catch_up));
     step_counts.sort_unstable();
     assert!(step_counts[7] <= 2 && step_counts[14] <= 3, "step_counts {step_counts:?}");
+}
+
+/// The catch-up takes 1.3 to 1.6 times the transfer time, depending on which packets are lost.
+#[test]
+#[should_panic(expected = "known issue M5")]
+fn known_issue_m5_first_pulls_delay_some_catch_ups_beyond_one_and_a_half_transfer_times() {
+    for seed in 1..=30 {
+        assert!(count_steps_of_slow_catch_up(seed) <= 2, "known issue M5: seed {seed}");
+    }
 }
 
 /// The same maps alone arrive within 1.5 times their transfer time of 26 s.

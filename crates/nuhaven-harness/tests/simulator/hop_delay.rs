@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nuhaven_harness::checker::Promise;
 use nuhaven_harness::simulator::{Options, Packet, Simulation};
 use nuhaven_proto::hop_delay::HopDelay;
 use nuhaven_proto::types::{Class, MemberId};
@@ -28,15 +27,10 @@ fn start_burst(behavior: &str, cpu_share: f64, seed: u64) -> Simulation {
 }
 
 /// With fixed timeouts, the repairs after this burst take all CPU time, and the p50 exceeds 100 s.
-/// Whether the burst exceeds the time limit of totality depends on the seed, which is known issue X1.
 #[test]
 fn starved_network_recovers_from_a_burst() {
     for seed in 11..14 {
-        let simulation = start_burst("drop-all", 0.002, seed);
-        let (expected_count, report) = (simulation.scenario().publications.len() as u64, simulation.finish());
-        let is_known = |promise| promise == &Promise::TotalityTime;
-        assert!(report.violations.counts.keys().all(is_known), "seed {seed}: {:#?}", report.violations);
-        assert_eq!(report.latencies.delivered_everywhere, expected_count, "seed {seed}");
+        let report = start_burst("drop-all", 0.002, seed).assert_all_delivered();
         // The backlog is gone before the load of 40 s ends.
         let late_count: u64 = report.goodput_by_second.iter().skip(50).sum();
         assert_eq!(late_count, 0, "seed {seed}: goodput_by_second {:?}", report.goodput_by_second);

@@ -86,6 +86,16 @@ fn goodput_holds_when_disks_are_the_limit() {
     check_overload("", Options { disk_mib_per_second: Some(1.0), ..Options::default() }, 160);
 }
 
+/// The overloaded run of the previous test.
+#[test]
+fn fourfold_disk_overload_keeps_totality() {
+    for seed in 2..6 {
+        let workload =
+            format!("--nodes 10 --duration 15 --payload-size 4096 --quiet-senders 1 --rate 640 --seed {seed}");
+        run_workload(&workload, Options { disk_mib_per_second: Some(1.0), ..Options::default() });
+    }
+}
+
 /// Five voters among 405 members. `sender_count` of them publish 4 KB per second each, and all syncs take 400 ms from
 /// `slowdown_ms` on, or from the start. Returns the highest latency at node 0 in milliseconds.
 fn measure_latency_of_light_senders(sender_count: usize, slowdown_ms: Option<u64>) -> u64 {

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use nuhaven_harness::checker::Promise;
 use nuhaven_harness::scenario::Operation::{Heal, Partition};
 use nuhaven_harness::scenario::Scenario;
 use nuhaven_harness::simulator::{Options, Simulation};
 use nuhaven_proto::roster::Quota;
+use nuhaven_proto::types::Class;
 
-use crate::support::{SimulationExt, parse_scenario};
+use crate::support::{Script, SimulationExt, parse_scenario};
 
 /// Splits an honest network in halves, from its start until the end of its workload. No message waits for a link.
 fn run_partition(options: &str) -> Simulation {
@@ -71,4 +73,27 @@ fn bursts_of_all_senders_wait_on_their_disks() {
 fn burst_of_one_sender_is_not_held_to_its_share() {
     let max_latency_ms = start_burst(1).assert_all_delivered().latencies.latency_ms.max;
     assert!(max_latency_ms < 1200.0, "max_latency_ms is {max_latency_ms}");
+}
+
+/// As in a collapse, a quorum votes and the sender's update reaches nobody. The oracle knows of no fault that explains it.
+#[test]
+fn stall_of_a_minute_renumbers_an_update_and_breaks_no_other_promise() {
+    for (stall_ms, expected) in [(55_000, &[][..]), (65_000, &[Promise::Consistency])] {
+        let mut simulation = Script::new().with_load(1000..1050, 0..1).start();
+        simulation.set_packet_filter(Some(Box::new(|packet| {
+            packet.sender.index() != 0 || matches!(packet.class, Class::Vote | Class::Control)
+        })));
+        simulation.run_until_ms(stall_ms);
+        simulation.set_packet_filter(None);
+        simulation.run_until_ms(stall_ms + 30_000);
+        let report = simulation.finish();
+        let is_renumbering = |text: &String| text.contains("was renumbered");
+        assert!(
+            report.violations.examples.iter().all(|item| is_renumbering(&item.message)),
+            "{:#?}",
+            report.violations
+        );
+        assert_eq!(Vec::from_iter(report.violations.counts.into_keys()), expected, "stall_ms {stall_ms}");
+        assert_eq!(report.latencies.delivered_everywhere, 1);
+    }
 }
