@@ -49,7 +49,7 @@ The rule stays, because such a run has failed anyway. The promises had omitted t
 | The model of `--confirmations` excused unverified links in every run with timeouts or small windows | Only for a record that a liar has altered, and only if too few honest nodes have it, or one was unread for 2 s. That includes a node with a full window, which the subscriber cannot tell from a liar that fills its own |
 | The store's helpers merged missing and partial senders | Each read asserts that the other list is empty. No test failed |
 | `starved_network_recovers_from_a_burst` accepted late deliveries | Strict. Seeds 1 to 16 take 2.3 to 4.6 s |
-| `goodput_holds_when_disks_are_the_limit` passed by its seed | Eight seeds take 1.2 to 1.7 s since the send windows. `fourfold_disk_overload_keeps_totality` runs four more |
+| `goodput_holds_when_disks_are_the_limit` passed by its seed | Eight seeds take 1.2 to 1.7 s now. `fourfold_disk_overload_keeps_totality` runs four more |
 | `first_pulls_*` judges the median of 15 seeds | **The product misses the old limit**: 5 of 15 seeds exceed 39.3 s, the slowest with 42.8 s. An expected failure applies it to every seed |
 | `satellite_node_catches_up_at_link_speed` runs one seed | **The product misses the limit** with seeds 2 and 4, by 0.1 and 0.4 s. An expected failure runs further seeds |
 | `goodput_holds_when_cpus_are_the_limit` accepted late deliveries | It was already strict again, with eight more seeds |
