@@ -9,18 +9,20 @@ in the very sync that made them readable. Its client, at the end of the log, got
 
 Only node 3 was affected, and its error was explicit. But no client of that node could ever read those records, while the node reported `ready`.
 
-**It is still open**, because each attempt has traded the explicit error of one stream for a node that stops.
+**Fix.** A flush stops before a sync that would prune an entry which is less than 1 s old, and which a connected reader has not read. The disk thread announces the entries that it has written, and continues
+once they are read or 1 s old. The current state is such a reader too. No disk space is held, so the node cannot stop as in the first attempt below.
 
-| Attempt | Result |
+**Tests.** `follower_at_the_end_of_the_log_reads_every_entry_on_an_almost_full_disk`, which was the expected failure, and `stalled_follower_delays_one_flush_by_1_s_on_an_almost_full_disk`.
+
+**Cost.** On such a disk, the node writes only as fast as its streams read. One that stalls delays a sync by 1 s and then gets `pruned`; a client can repeat that by reconnecting. With room for the working space, no sync waits
+unless 256 MiB arrive within a second.
+
+| Earlier attempt | Result |
 |---|---|
 | Lack of room prunes no unread record while the retained segments take less than a quarter of the limit (c73d6810) | It passed the test, and was undone. A tester (model-labelled) let a node with 3 MiB free send an outbox of 38 MB. It stopped with a full disk, even without subscribers, because the current state reads the log too. Release 0.9.0 continues. |
 | Such records need room only for the history's headroom | The test failed as before. |
 | Never prune unread records for lack of room | Not built. A stalled reader would fill the disk and stop the node. |
 | Let the simulated client skip pruned records | Not built. It would hide the fault. |
-
-Left to try: delay the next sync briefly until the connected readers have read the last one, and prune only then.
-
-Test: `known_issue_o5_follower_at_the_end_of_the_log_misses_entries_on_an_almost_full_disk`.
 
 ## Seed 831274: 327 responses for updates that were never confirmed
 

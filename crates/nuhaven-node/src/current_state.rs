@@ -59,6 +59,7 @@ impl StateService {
                 }
                 _ = timer.tick() => apply_log(state, &handle).await,
                 () = self.wake_signal.notified() => apply_log(state, &handle).await,
+                () = handle.wait_for_postponed_flush() => apply_log(state, &handle).await,
             }
         }
     }

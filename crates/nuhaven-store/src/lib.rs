@@ -59,7 +59,7 @@ pub use file_system::memory::{MemoryFileSystem, StringPool};
 pub use file_system::progress::FileProgress;
 pub use file_system::{FileId, FileSystem, disk::DiskFileSystem};
 pub use filter::Filter;
-pub use flusher::{Flusher, MIN_SEGMENT_COUNT};
+pub use flusher::{FOLLOWER_POLL_INTERVAL, Flusher, MIN_SEGMENT_COUNT};
 pub use follower::Follower;
 #[cfg(feature = "simulation")]
 pub use legacy::LegacyRecord;

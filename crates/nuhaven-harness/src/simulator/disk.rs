@@ -9,7 +9,9 @@ use nuhaven_proto::storage::{
     EntryKey, FinishedLookup, Found, Lookup, LookupOwner, NotInMemory, Record, Recovered, Storage,
 };
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Slot};
-use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader, StoreError, StringPool, Writer};
+use nuhaven_store::{
+    Config, FOLLOWER_POLL_INTERVAL, Flusher, MemoryFileSystem, Reader, StoreError, StringPool, Writer,
+};
 use parking_lot::Mutex;
 
 use super::cost::{Work, WorkMeter};
@@ -121,12 +123,16 @@ impl Disk {
         }
     }
 
-    /// Completes the write in progress and returns its last batch.
-    pub fn finish_write(&mut self, now: Now) -> Result<u64, StoreError> {
+    /// Completes the write in progress and returns its last batch. `None` if it continues, because it waits for followers.
+    pub fn finish_write(&mut self, time: Nanos, now: Now) -> Result<Option<u64>, StoreError> {
         self.flusher.advance_clock(now);
         self.write_end = Nanos::MAX;
         let durable_batch = self.flusher.flush_batches().inspect_err(|_| self.has_failed = true)?;
-        Ok(durable_batch.min(self.started_batch))
+        if durable_batch < self.started_batch {
+            self.write_end = time + to_nanos(FOLLOWER_POLL_INTERVAL);
+            return Ok(None);
+        }
+        Ok(Some(self.started_batch))
     }
 
     pub fn run_maintenance(&mut self, time: Nanos, now: Now) -> Result<(), StoreError> {

@@ -91,9 +91,10 @@ impl Node {
         let Some(process) = &mut self.process else { return Ok(()) };
         let at = environment.to_schedule_time(time);
         let _span = tracing::error_span!("node", id = self.member.0, ?at).entered();
-        if process.disk.write_end() <= time {
-            process.state.durable_batch =
-                Some(process.disk.finish_write(process.read_clocks(time, self.clock_offset_micros))?);
+        if process.disk.write_end() <= time
+            && let Some(batch) = process.disk.finish_write(time, process.read_clocks(time, self.clock_offset_micros))?
+        {
+            process.state.durable_batch = Some(batch);
             process.state.sleep_end = time;
             process.state.request_iteration(time);
         }

@@ -218,7 +218,7 @@ impl Node {
         if process.disk.write_end() != Nanos::MAX {
             self.file_system.set_operation_limit(Some(self.rng.random_range(0..MAX_OPERATIONS_BEFORE_CRASH)));
             // The process ends before it can act on the result.
-            let _ = process.disk.finish_write(process.read_clocks(time, self.clock_offset_micros));
+            let _ = process.disk.finish_write(time, process.read_clocks(time, self.clock_offset_micros));
         }
         self.file_system.set_operation_limit(Some(0));
         drop(process);

@@ -208,8 +208,7 @@ impl EventLoop {
         let durable_batch = self.shared.durable_batch.load(Ordering::Acquire);
         if durable_batch > self.engine().durable_batch() {
             self.engine().handle_durable(durable_batch);
-            let end = self.reader.get_end_cursor();
-            self.shared.log_end.send_if_modified(|cursor| std::mem::replace(cursor, end) != end);
+            self.shared.publish_log_end(self.reader.get_end_cursor());
         }
     }
 

@@ -28,7 +28,7 @@ use nuhaven_proto::storage::FinishedLookup;
 use nuhaven_proto::types::Now;
 use nuhaven_store::{Cursor, Flusher, Reader, StoreError, try_read_from_memory};
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 const MAX_QUEUED_JOBS: usize = 1024;
 /// Bounds the messages between the lookup thread and the engine thread at 8.6 MB.
@@ -177,6 +177,11 @@ impl Handle {
     pub fn watch_log_end(&self) -> watch::Receiver<Cursor> {
         self.shared.log_end.subscribe()
     }
+
+    /// Returns once the disk thread waits for the followers of the log. Only one task may call it.
+    pub async fn wait_for_postponed_flush(&self) {
+        self.shared.postponed_flush.notified().await;
+    }
 }
 
 pub struct Threads {
@@ -219,6 +224,7 @@ pub fn start(
             disk_progress_time: Some(clock.get_uptime()),
         }),
         log_end: watch::Sender::new(reader.get_end_cursor()),
+        postponed_flush: Notify::new(),
         log_pool,
     });
     let (jobs, job_receiver) = mpsc::channel(MAX_QUEUED_JOBS);
@@ -226,13 +232,13 @@ pub fn start(
     let (results, result_receiver) = sync_channel(MAX_FINISHED_LOOKUPS);
     let engine =
         thread::Builder::new().name("engine".into()).spawn(|| event_loop.run(job_receiver, result_receiver))?;
-    let (lookup_shared, engine_thread) = (shared.clone(), engine.thread().clone());
+    let (lookup_shared, engine_thread, disk_reader) = (shared.clone(), engine.thread().clone(), reader.clone());
     let lookup = thread::Builder::new()
         .name("lookup".into())
         .spawn(move || run_lookups(&reader, &results, &lookup_shared, &engine_thread))?;
     let (disk_shared, engine_thread) = (shared.clone(), engine.thread().clone());
     let disk = thread::Builder::new().name("disk".into()).spawn(move || {
-        if let Err(error) = flush_log(flusher, &disk_shared, &engine_thread, clock) {
+        if let Err(error) = flush_log(flusher, &disk_reader, &disk_shared, &engine_thread, clock) {
             disk_shared.report_storage_failure(error.to_string());
         }
         disk_shared.health.lock().disk_progress_time = None;
@@ -253,10 +259,21 @@ struct Shared {
     clock: Clock,
     health: parking_lot::Mutex<Health>,
     log_end: watch::Sender<Cursor>,
+    postponed_flush: Notify,
     log_pool: Arc<FilePool>,
 }
 
 impl Shared {
+    fn publish_log_end(&self, end: Cursor) {
+        self.log_end.send_if_modified(|cursor| {
+            let is_later = end.position() > cursor.position();
+            if is_later {
+                *cursor = end;
+            }
+            is_later
+        });
+    }
+
     fn report_storage_failure(&self, message: String) {
         tracing::error!(error = message, "storage failed; the node serves only reads until it is restarted");
         self.storage_failure.get_or_init(|| message);
@@ -281,7 +298,13 @@ fn run_lookups(reader: &Reader, results: &SyncSender<FinishedLookup>, shared: &S
 }
 
 /// Runs until the engine thread drops the log writer, or storage fails.
-fn flush_log(mut flusher: Flusher, shared: &Shared, engine_thread: &Thread, clock: Clock) -> Result<(), StoreError> {
+fn flush_log(
+    mut flusher: Flusher,
+    reader: &Reader,
+    shared: &Shared,
+    engine_thread: &Thread,
+    clock: Clock,
+) -> Result<(), StoreError> {
     let record_progress = || shared.health.lock().disk_progress_time = Some(clock.get_uptime());
     while flusher.wait_for_batch(MAINTENANCE_INTERVAL) && shared.storage_failure.get().is_none() {
         record_progress();
@@ -292,6 +315,10 @@ fn flush_log(mut flusher: Flusher, shared: &Shared, engine_thread: &Thread, cloc
         if shared.durable_batch.fetch_max(batch, Ordering::AcqRel) < batch {
             engine_thread.unpark();
             shared.waker.wake();
+        }
+        if flusher.is_flush_postponed() {
+            shared.publish_log_end(reader.get_end_cursor());
+            shared.postponed_flush.notify_one();
         }
         flusher.run_maintenance(clock.now())?;
         record_progress();

@@ -33,7 +33,8 @@ pub struct StreamOptions {
     pub state: Option<StateFollower>,
     pub limit: u64,
     pub follow: bool,
-    /// Set if the request has no cursor. The start then moves on if it is pruned before the first record is sent.
+    /// Set if the request has no cursor. The start then moves on if it is pruned before the stream has sent a record
+    /// or reached the end of the log.
     pub is_start_movable: bool,
     /// Whether what the node cannot serve for a checkpoint is skipped instead of refused.
     pub accept_gap: bool,
@@ -323,6 +324,7 @@ impl DeliveryStream {
         }
         let is_first_at_end = position >= end.position() && !self.has_reached_end;
         self.has_reached_end |= is_first_at_end;
+        self.options.is_start_movable &= !self.has_reached_end;
         if self.options.follow && (is_first_at_end || node.now >= self.heartbeat_time) {
             self.prepare_heartbeat(reader, node);
             return Some(Step::Output(Output::Lines(self.encode_heartbeat(node, Vec::new(), Vec::new()))));

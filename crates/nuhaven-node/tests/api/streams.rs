@@ -10,7 +10,7 @@ use nuhaven_proto::message::{CarrierDraft, Content, Draft, Message, Prior};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Storage};
 use nuhaven_proto::types::{MemberId, Now, Seq, Slot};
-use nuhaven_store::{Filter, Flusher, MemoryFileSystem, Reader, Writer};
+use nuhaven_store::{FOLLOWER_POLL_INTERVAL, Filter, Flusher, MemoryFileSystem, Reader, Writer};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::history::get_id;
@@ -111,7 +111,12 @@ impl Log {
     fn sync_log(&mut self) {
         self.writer.start_sync();
         self.flusher.flush_batches().unwrap();
-        self.flusher.run_maintenance(Now::default()).unwrap();
+        while self.flusher.is_flush_postponed() {
+            self.now += FOLLOWER_POLL_INTERVAL;
+            self.flusher.advance_clock(Now { monotonic: self.now, unix_micros: 0 });
+            self.flusher.flush_batches().unwrap();
+        }
+        self.flusher.run_maintenance(Now { monotonic: self.now, unix_micros: 0 }).unwrap();
     }
 
     fn open_stream(&self, checkpoint: &Checkpoint, options: StreamOptions) -> Result<DeliveryStream, StreamError> {
@@ -515,4 +520,18 @@ fn carrier_that_never_arrives_is_ignored() {
     let mut log = Log::new(&sender, &messages);
     assert_eq!(log.resume(&mut checkpoint, StreamOptions::default()).unwrap(), list_ids(&messages));
     assert!(log.now >= Duration::from_secs(20), "the stream waited {:?}", log.now);
+}
+
+#[test]
+fn stream_without_a_cursor_reports_records_that_are_pruned_after_its_first_heartbeat() {
+    let mut sender = Sender::new();
+    let mut log = Log::new(&sender, &[]);
+    let (options, end) =
+        (StreamOptions { follow: true, is_start_movable: true, ..Default::default() }, log.reader.get_end_cursor());
+    let mut stream = DeliveryStream::new(&log.reader, options, end..end).unwrap();
+    let lines = log.read_lines(&mut stream, Duration::from_millis(1)).unwrap();
+    assert!(matches!(lines[..], [StreamLine::Heartbeat(_)]), "{lines:?}");
+    log.deliver_messages(&Vec::from_iter((0..40).map(|_| sender.sign_update(65_536))));
+    assert!(log.reader.get_oldest_cursor().position() > 0, "precondition: the first record is pruned");
+    assert!(log.read_lines(&mut stream, Duration::from_secs(1)).is_err_and(|error| error.is_pruned()));
 }

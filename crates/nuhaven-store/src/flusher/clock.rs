@@ -43,6 +43,7 @@ impl Flusher {
         let elapsed = self.clock.advanced_at.replace(now.monotonic).map(|last| now.monotonic.saturating_sub(last));
         let step_micros = elapsed.unwrap_or_default().min(MAX_STEP).as_micros() as u64;
         let mut state = self.shared.state.write();
+        self.recent_entries.advance_time(now.monotonic, state.positions().end);
         if elapsed.is_none_or(|elapsed| elapsed > MAX_STEP) {
             state.add_downtime(now.unix_micros.saturating_sub(step_micros));
         }

@@ -6,6 +6,7 @@ mod clock;
 mod indexing;
 mod key_files;
 mod key_filters;
+mod recent_entries;
 mod reconnection;
 mod relocation;
 mod retention;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use nuhaven_proto::types::{MessageRef, Now};
 
+pub use self::recent_entries::FOLLOWER_POLL_INTERVAL;
 use crate::block::FORMAT_VERSION;
 use crate::index::{postings::Postings, run::Merge};
 use crate::shared::Shared;
@@ -61,6 +63,9 @@ pub struct Flusher {
     config: Config,
     /// An empty queue, kept for its allocation.
     spare_operations: VecDeque<Operation>,
+    /// The unwritten operations of a flush that waits for followers, and the last batch that they complete.
+    postponed_flush: Option<(VecDeque<Operation>, u64)>,
+    recent_entries: recent_entries::RecentEntries,
     spare_builder: append::SyncBuilder,
     /// While it is set, closing a segment writes no index, because the disk may be full, and because a segment of
     /// format 1 has no postings in memory.
@@ -107,6 +112,8 @@ impl Flusher {
         let mut flusher = Self {
             shared,
             spare_operations: VecDeque::new(),
+            postponed_flush: None,
+            recent_entries: recent_entries::RecentEntries::default(),
             spare_builder: append::SyncBuilder::default(),
             is_starting: true,
             may_pass_as_torn,
@@ -171,7 +178,9 @@ impl Flusher {
             || self.relocation.is_some()
             || self.filter_build.is_some();
         let mut queue = shared.queue.lock();
-        if !(is_working && has_steps) {
+        if self.is_flush_postponed() {
+            shared.queue_changed.wait_for(&mut queue, timeout.min(FOLLOWER_POLL_INTERVAL));
+        } else if !(is_working && has_steps) {
             shared.queue_changed.wait_while_for(
                 &mut queue,
                 |queue| !has_batch(queue.last_batch) && !queue.is_closed,
@@ -189,20 +198,24 @@ impl Flusher {
         is_open
     }
 
-    /// Writes and syncs all committed batches and returns the highest durable batch number (0 if none).
+    /// Writes and syncs all committed batches and returns the highest durable batch number (0 if none). It stops before a
+    /// sync that would prune recent unread entries, and the next call continues there.
     pub fn flush_batches(&mut self) -> Result<u64, StoreError> {
         self.run_unless_failed(|flusher| {
-            let mut queue = flusher.shared.queue.lock();
-            let last_batch = queue.last_batch;
-            let mut operations =
-                std::mem::replace(&mut queue.operations, std::mem::take(&mut flusher.spare_operations));
-            drop(queue);
+            let (mut operations, last_batch) = flusher.postponed_flush.take().unwrap_or_else(|| {
+                let mut queue = flusher.shared.queue.lock();
+                let spare_operations = std::mem::take(&mut flusher.spare_operations);
+                (std::mem::replace(&mut queue.operations, spare_operations), queue.last_batch)
+            });
             // A flush that spans two segments is one step.
             let mut min_budget = retention::MIN_RELOCATION_BUDGET;
             while !operations.is_empty() {
                 flusher.close_full_segment()?;
                 let (mut plan, free_space) = (flusher.plan_sync(&operations), flusher.get_free_space());
-                flusher.enforce_max_bytes(plan, std::mem::take(&mut min_budget))?;
+                if !flusher.try_enforce_max_bytes(plan, std::mem::take(&mut min_budget))? {
+                    flusher.postponed_flush = Some((operations, last_batch));
+                    return Ok(flusher.shared.durable_batch.load(Ordering::Relaxed));
+                }
                 if flusher.get_free_space() != free_space {
                     flusher.close_full_segment()?;
                     plan = flusher.plan_sync(&operations);
@@ -221,10 +234,20 @@ impl Flusher {
         })
     }
 
+    /// Returns whether the last flush has stopped to wait for followers, which may not know of its entries yet.
+    pub fn is_flush_postponed(&self) -> bool {
+        self.postponed_flush.is_some()
+    }
+
     /// Advances indexes, snapshots, retention and the scrub by one bounded step each. Call it after every flush, and at
     /// least once per second.
     pub fn run_maintenance(&mut self, now: Now) -> Result<(), StoreError> {
         self.run_unless_failed(|flusher| {
+            // The space for these steps is not free yet.
+            if flusher.is_flush_postponed() {
+                flusher.advance_clock(now);
+                return Ok(());
+            }
             flusher.rebuild_damaged_indexes()?;
             flusher.close_full_segment()?;
             flusher.advance_snapshot()?;
@@ -252,7 +275,9 @@ impl Flusher {
             flusher.advance_clock(now);
             flusher.write_clock_if_due()?;
             flusher.enforce_max_age()?;
-            flusher.enforce_max_bytes(append::SyncPlan::default(), retention::MIN_RELOCATION_BUDGET)?;
+            if !flusher.try_enforce_max_bytes(append::SyncPlan::default(), retention::MIN_RELOCATION_BUDGET)? {
+                return Ok(());
+            }
             flusher.copy_blobs(now.monotonic)?;
             let durable_batch = flusher.shared.durable_batch.load(Ordering::Relaxed);
             if std::mem::replace(&mut flusher.maintained_batch, durable_batch) == durable_batch {

@@ -28,22 +28,25 @@ impl Flusher {
             self.release_reserve()?;
             self.close_full_segment()?;
             self.delete_expired_key_files()?;
-            self.free_space(SyncPlan::default(), u64::MAX)?;
+            self.try_free_space(SyncPlan::default(), u64::MAX)?;
             self.shared.damage.lock().index_files.clear();
         }
         Ok(())
     }
 
     /// Frees the space for the sync of `plan`. It copies just enough open messages to keep up with such syncs,
-    /// and at least `min_budget` bytes.
-    pub(super) fn enforce_max_bytes(&mut self, plan: SyncPlan, min_budget: u64) -> Result<(), StoreError> {
+    /// and at least `min_budget` bytes. Returns false if it must wait for followers first.
+    pub(super) fn try_enforce_max_bytes(&mut self, plan: SyncPlan, min_budget: u64) -> Result<bool, StoreError> {
         self.delete_expired_key_files()?;
-        self.free_space(plan, min_budget.max((MAX_COPY_RATIO + 1) * plan.size))?;
+        if !self.try_free_space(plan, min_budget.max((MAX_COPY_RATIO + 1) * plan.size))? {
+            return Ok(false);
+        }
         // One flush can write many checkpoints, each with the open versions that the snapshot lacks.
-        self.advance_snapshot()
+        self.advance_snapshot()?;
+        Ok(true)
     }
 
-    fn free_space(&mut self, plan: SyncPlan, mut relocation_budget: u64) -> Result<(), StoreError> {
+    fn try_free_space(&mut self, plan: SyncPlan, mut relocation_budget: u64) -> Result<bool, StoreError> {
         // Segments that this call creates hold only exempt data, so it goes on to them only after it has freed space.
         let (mut end_offset, mut disk_bytes) = (0, u64::MAX);
         while self.is_over_limit(plan)? {
@@ -62,11 +65,16 @@ impl Flusher {
                 continue;
             }
             drop(state);
+            if can_free && self.has_recent_unread_entry() {
+                // The current state releases only closed segments.
+                self.close_only_segment()?;
+                return Ok(false);
+            }
             if !can_free || !self.try_prune_entries("max_size_mib")? {
                 break;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     pub(super) fn delete_pruned_files(&mut self) -> Result<(), StoreError> {
@@ -108,10 +116,12 @@ impl Flusher {
         self.try_run_step(Step::Pruning, |flusher| flusher.prune_oldest_entries(limit_name))
     }
 
+    fn close_only_segment(&mut self) -> Result<(), StoreError> {
+        if self.shared.state.read().retained_segments().len() == 1 { self.close_segment() } else { Ok(()) }
+    }
+
     fn prune_oldest_entries(&mut self, limit_name: &str) -> Result<(), StoreError> {
-        if self.shared.state.read().retained_segments().len() == 1 {
-            self.close_segment()?;
-        }
+        self.close_only_segment()?;
         let segment = self.shared.state.read().retained_segments()[0];
         let entries: Vec<_> = self.shared.read_stored_entries(segment.positions())?.into_iter().flatten().collect();
         let [closed_slots, visible_slots] = [StoredEntry::get_closed_slot, StoredEntry::get_visible_slot]

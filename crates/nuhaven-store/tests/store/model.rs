@@ -135,7 +135,7 @@ fn run_process(
         current.check_writer(store, rng);
         assert_eq!(store.reader.get_end_cursor().position(), durable.entries.len() as u64);
         if rng.random_bool(0.7) {
-            assert_eq!(store.flusher.flush_batches().map_err(check_error)?, batch);
+            assert_eq!(store.flush_all_batches().map_err(check_error)?, batch);
             pending.drain(..).for_each(|event| durable.apply_event(&event));
         }
         if rng.random_bool(0.3) {

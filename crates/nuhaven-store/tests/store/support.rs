@@ -113,7 +113,19 @@ impl TestStore {
     pub fn commit_records(&mut self, records: &[Record]) {
         records.iter().for_each(|record| self.writer.append(*record));
         let batch = self.writer.start_sync();
-        assert_eq!(self.flusher.flush_batches().unwrap(), batch);
+        assert_eq!(self.flush_all_batches().unwrap(), batch);
+    }
+
+    /// Advances the monotonic clock while the flush waits for followers.
+    pub fn flush_all_batches(&mut self) -> Result<u64, StoreError> {
+        loop {
+            let durable_batch = self.flusher.flush_batches()?;
+            if !self.flusher.is_flush_postponed() {
+                return Ok(durable_batch);
+            }
+            self.now.monotonic += FOLLOWER_POLL_INTERVAL;
+            self.flusher.advance_clock(self.now);
+        }
     }
 
     /// Commits each message with its delivery.

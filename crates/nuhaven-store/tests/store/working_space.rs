@@ -25,11 +25,15 @@ fn create_backlog(sender: u16, multiple: u32) -> Vec<Message> {
     create_chain(sender, 0..multiple * (MAX_BYTES / PAYLOAD_SIZE as u64) as u32, PAYLOAD_SIZE)
 }
 
-fn deliver_in_one_batch(store: &mut TestStore, messages: &[Message]) {
+fn append_deliveries(store: &mut TestStore, messages: &[Message]) {
     for message in messages {
         store.writer.append(Record::Message(message));
         store.writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
     }
+}
+
+fn deliver_in_one_batch(store: &mut TestStore, messages: &[Message]) {
+    append_deliveries(store, messages);
     store.commit_records(&[]);
 }
 
@@ -72,28 +76,48 @@ fn stalled_follower_holds_at_most_the_working_space_and_the_free_disk() {
 }
 
 /// Undelivered messages fill the size limit, and another program takes all but a little of the remaining disk.
-#[test]
-#[should_panic(expected = "known issue O5")]
-fn known_issue_o5_follower_at_the_end_of_the_log_misses_entries_on_an_almost_full_disk() {
+fn open_store_on_almost_full_disk() -> TestStore {
     let disk = MemoryFileSystem::default();
     let mut store = open_store(&disk, 1);
     store.advance_minutes(2).unwrap();
     let backlog = create_backlog(1, 2);
     backlog.chunks(10).for_each(|open| store.commit_records(&Vec::from_iter(open.iter().map(Record::Message))));
     disk.set_capacity(Some(disk.get_used_bytes() + MAX_BYTES / 8));
-    let mut cursor = store.reader.get_end_cursor();
-    let follower = store.reader.register_follower(cursor);
-    for messages in create_chain(0, 0..200, PAYLOAD_SIZE).chunks(20) {
-        deliver_in_one_batch(&mut store, messages);
-        assert!(store.reader.get_oldest_cursor().position() <= cursor.position(), "known issue O5");
-        for expected in messages.chunks(10) {
-            let entries =
-                store.reader.read_entries(cursor, ReadOptions { max_count: 10, ..Default::default() }).unwrap();
-            assert!(expected.iter().map(|message| message.header().id()).eq(list_ids(&entries)));
-            cursor = entries.last().unwrap().cursor;
+    store
+}
+
+#[test]
+fn follower_at_the_end_of_the_log_reads_every_entry_on_an_almost_full_disk() {
+    let mut store = open_store_on_almost_full_disk();
+    let (mut cursor, mut ids) = (store.reader.get_end_cursor(), Vec::new());
+    let (follower, expected) = (store.reader.register_follower(cursor), create_chain(0, 0..200, PAYLOAD_SIZE));
+    for messages in expected.chunks(20) {
+        append_deliveries(&mut store, messages);
+        let (batch, mut durable_batch) = (store.writer.start_sync(), 0);
+        while durable_batch < batch {
+            durable_batch = store.flusher.flush_batches().unwrap();
+            store.now.monotonic += Duration::from_millis(900);
+            store.flusher.run_maintenance(store.now).unwrap();
+            let start_position = cursor.position();
+            while cursor != store.reader.get_end_cursor() {
+                let entries = store.reader.read_entries(cursor, ReadOptions::default()).unwrap();
+                ids.extend(list_ids(&entries));
+                cursor = entries.last().unwrap().cursor;
+            }
+            assert!(cursor.position() > start_position, "a flush has waited for a follower at the end of the log");
+            follower.advance(cursor);
         }
-        follower.advance(cursor);
     }
+    assert!(expected.iter().map(|message| message.header().id()).eq(ids));
+}
+
+#[test]
+fn stalled_follower_delays_one_flush_by_1_s_on_an_almost_full_disk() {
+    let mut store = open_store_on_almost_full_disk();
+    let (_follower, start_time) = (store.reader.register_follower(store.reader.get_end_cursor()), store.now.monotonic);
+    create_chain(0, 0..200, PAYLOAD_SIZE).chunks(20).for_each(|messages| deliver_in_one_batch(&mut store, messages));
+    let delay = store.now.monotonic - start_time;
+    assert!((Duration::from_secs(1)..Duration::from_millis(1010)).contains(&delay), "delay {delay:?}");
 }
 
 #[test]
