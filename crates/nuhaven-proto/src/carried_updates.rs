@@ -4,6 +4,7 @@
 //! so it can count back from there to any earlier one, whatever it has pruned.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -20,6 +21,20 @@ pub struct CarriedUpdates {
     pub last_carrier: Slot,
     /// The last carried original of each chain of originals, in descending order.
     pub last_origin_seqs: SmallVec<[Seq; 2]>,
+}
+
+/// Consecutive originals of one chain in consecutive carriers.
+#[derive(Debug, PartialEq, Eq)]
+pub struct CarriedRun {
+    pub origin_indexes: Range<u32>,
+    pub first_carrier: Slot,
+}
+
+impl CarriedRun {
+    /// Returns the carrier of the original at `origin_index`, which must be in `origin_indexes`.
+    pub fn get_carrier(&self, origin_index: u32) -> Slot {
+        self.first_carrier.with_index(self.first_carrier.index() + (origin_index - self.origin_indexes.start))
+    }
 }
 
 impl CarriedUpdates {
@@ -60,8 +75,20 @@ impl CarriedUpdates {
         counts.into_iter().rfind(|&(_, count)| count >= threshold).map(|(updates, _)| updates)
     }
 
+    /// Returns the carried indexes in the chain of `origin`, and the carrier of the first.
+    pub fn find_run(&self, origin: Slot) -> Option<CarriedRun> {
+        let mut carrier_end = self.last_carrier.end();
+        self.iter_last_origins().rev().find_map(|last| {
+            let count = carrier_end.min(last.end());
+            carrier_end -= count;
+            let first_carrier = self.last_carrier.with_index(carrier_end);
+            (last.chain() == origin.chain())
+                .then(|| CarriedRun { origin_indexes: last.end() - count..last.end(), first_carrier })
+        })
+    }
+
     /// Iterates over the last carried original of each chain, in ascending order.
-    pub fn iter_last_origins(&self) -> impl Iterator<Item = Slot> + '_ {
+    pub fn iter_last_origins(&self) -> impl DoubleEndedIterator<Item = Slot> + '_ {
         self.last_origin_seqs.iter().rev().map(|&seq| Slot { seq, ..self.last_carrier })
     }
 }
@@ -95,6 +122,13 @@ mod tests {
         assert_eq!(list_confirmed(&reports, 2), Some(vec![(2, 3), (3, 0)]));
         assert_eq!(list_confirmed(&reports, 4), Some(vec![(2, 3), (3, 0), (4, 1)]));
         assert_eq!(list_confirmed(&reports, 5), None);
+    }
+
+    #[test]
+    fn run_of_each_chain_starts_at_its_first_carrier() {
+        let create_run = |origin_indexes, index| CarriedRun { origin_indexes, first_carrier: create_slot(1, 6, index) };
+        let runs = [1, 2, 3, 4].map(|incarnation| create_report(5).find_run(create_slot(1, incarnation, 0)));
+        assert_eq!(runs, [None, Some(create_run(2..4, 0)), Some(create_run(0..1, 2)), Some(create_run(0..3, 3))]);
     }
 
     #[test]

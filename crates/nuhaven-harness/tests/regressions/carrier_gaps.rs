@@ -2,6 +2,7 @@
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::simulator::{Action, Packet};
+use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{Class, Slot};
 use nuhaven_proto::wire;
 use nuhaven_store::EntryBody;
@@ -111,4 +112,38 @@ fn original_that_is_decided_after_an_unnamed_gap_over_its_carrier_is_no_late_rec
     });
     let [_, carried, successor] = list_as_skipped(&run)[..] else { panic!("the sender has 3 updates") };
     assert_eq!(list_covered_updates(&run, OBSERVER)[1..], [successor, carried]);
+}
+
+const HOLDER: usize = 5;
+const RETURNING: usize = 6;
+
+/// The voters deliver two updates in their own slots and in carriers, and prune all. [`HOLDER`] gets only the carriers.
+/// Nobody retains the update before them, so the carriers wait for a gap in the chain of originals.
+#[test]
+fn updates_that_a_member_retains_only_in_carriers_are_no_gap() {
+    let mut run = Script::new(10).with_retention(RETENTION_MS, &[HOLDER]).start_run();
+    run.run_for(1000);
+    run.apply_operations(&[Kill], &[HOLDER, RETURNING]);
+    run.publish_update(SENDER);
+    run.run_for(2 * RETENTION_MS);
+    run.drop_packets(&[SENDER, HOLDER], |packet| match (packet.receiver.index(), packet.class) {
+        (SENDER, Class::Control) => {
+            matches!(wire::Packet::decode(&packet.bytes), Some(wire::Packet::StabilityReports(_)))
+        }
+        (HOLDER, _) => Message::decode(packet.bytes.clone()).is_ok_and(|message| !message.header().is_carrier()),
+        _ => false,
+    });
+    let expected = [(); 2].map(|_| run.publish_update(SENDER));
+    run.run_for(1000);
+    run.change_roster(SENDER);
+    run.run_for(2000);
+    run.apply_operations(&[Restart], &[HOLDER]);
+    run.run_for(3 * RETENTION_MS);
+    run.pass_all_packets();
+    let is_carried = |node: usize| run.get_publication(node, expected[1]).header.is_carrier();
+    assert!(is_carried(HOLDER) && !is_carried(1), "precondition: only the holder records a carrier");
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(3 * TOTALITY_MS);
+    run.assert_publications([HOLDER, RETURNING], &expected);
+    run.finish(&[]);
 }

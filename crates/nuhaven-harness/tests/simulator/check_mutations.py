@@ -373,7 +373,7 @@ MUTATIONS = [
     ),
     Mutation(
         "a member does not serve what it retains",
-        "engine/repairing.rs",
+        "engine/holdings.rs",
         "id.map_or(Lookup::Delivery(slot), |id| Lookup::Message(MessageRef { slot, id }))",
         "Lookup::Message(MessageRef { slot, id: Default::default() })",
         PRUNING_TEST,

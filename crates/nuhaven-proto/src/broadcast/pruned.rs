@@ -27,7 +27,7 @@ pub struct PrunedHistory {
 fn push_run(runs: &mut Vec<Range<u32>>, run: Range<u32>) {
     match runs.last_mut() {
         _ if run.is_empty() => {}
-        Some(last) if last.end >= run.start => last.end = run.end,
+        Some(last) if last.end >= run.start => last.end = last.end.max(run.end),
         _ => runs.push(run),
     }
 }
@@ -160,21 +160,17 @@ impl Broadcast {
         }
     }
 
-    /// Lists the parts of `range` that this node can serve. `dropped` are the ascending indexes that its log has pruned or
-    /// skipped. Parts beyond [`MAX_HELD_RUNS`] are merged, so the result never omits a held slot.
-    pub fn list_holdings(&self, range: SlotRange, dropped: Vec<Range<u32>>) -> Vec<SlotRange> {
-        let (mut runs, mut start) = (Vec::new(), range.first.index());
-        let delivered_end = self.frontier.get_next_index(range.first).min(range.end);
-        for indexes in dropped {
-            push_run(&mut runs, start..indexes.start.min(delivered_end));
-            start = start.max(indexes.end);
-        }
-        push_run(&mut runs, start..delivered_end);
+    /// Lists the parts of `range` that this node can serve, given the `retained` indexes of its log in any order. Parts
+    /// beyond [`MAX_HELD_RUNS`] are merged, so the result never omits a held slot.
+    pub fn list_holdings(&self, range: SlotRange, mut retained: Vec<Range<u32>>) -> Vec<SlotRange> {
         if let Some(chain) = self.get_chain(range.first) {
             let versions = chain.versions.range(chain.find_slot(range.first.index()).start..);
             let stored = versions.take_while(|version| version.index < range.end).filter(|version| version.is_stored());
-            stored.for_each(|version| push_run(&mut runs, version.index..version.index + 1));
+            retained.extend(stored.map(|version| version.index..version.index + 1));
         }
+        retained.sort_by_key(|indexes| indexes.start);
+        let mut runs = Vec::new();
+        retained.into_iter().for_each(|indexes| push_run(&mut runs, indexes));
         if let Some(excess_count) = runs.len().checked_sub(MAX_HELD_RUNS) {
             runs[excess_count].start = runs[0].start;
             runs.drain(..excess_count);

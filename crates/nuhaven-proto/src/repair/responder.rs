@@ -45,8 +45,16 @@ const MAX_PEER_BACKLOG: usize = 2 * MAX_MESSAGE_SIZE;
 pub enum Extent {
     Message,
     Header,
-    /// The original in a carrier. Only a responder uses this.
+    /// The original in a carrier. Only a responder uses this and the next.
     Original,
+    OriginalHeader,
+}
+
+impl Extent {
+    /// Returns the same part of the original in a carrier.
+    pub fn to_original(self) -> Self {
+        if self == Self::Header { Self::OriginalHeader } else { Self::Original }
+    }
 }
 
 /// The logarithm of a peer's decayed cost, plus the time in [`USAGE_SECONDS`], so that the order needs no update as time
@@ -337,6 +345,8 @@ impl Responder {
             message.header().to_detached().bytes().clone()
         } else if number == Extent::Original as u64 {
             message.to_original().bytes().clone()
+        } else if number == Extent::OriginalHeader as u64 {
+            message.header().to_original().to_detached().bytes().clone()
         } else {
             message.bytes().clone()
         };
