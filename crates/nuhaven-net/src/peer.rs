@@ -168,8 +168,12 @@ impl Peer {
         self.sessions.iter_mut().flatten().for_each(|session| session.release_buffers(context));
     }
 
+    /// Omits a session that has been silent for [`UNREACHABLE_DELAY`] while the peer was heard, as after its restart.
     pub fn has_partial_packet(&self, class: Class) -> bool {
-        self.sessions.iter().flatten().any(|session| session.reassembly.has_partial_packet(class))
+        self.sessions.iter().flatten().any(|session| {
+            self.last_received < session.last_received + UNREACHABLE_DELAY
+                && session.reassembly.has_partial_packet(class)
+        })
     }
 
     pub fn has_heavy_loss(&self) -> bool {

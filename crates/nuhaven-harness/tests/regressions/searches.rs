@@ -836,3 +836,26 @@ fn updates_that_searching_nodes_have_voted_for_survive_the_loss_of_the_senders_d
         assert!(delivered.ends_with(&saved), "node {node} delivered {delivered:?}");
     }
 }
+
+/// The rest of that response never arrives, although the holder is heard again.
+#[test]
+fn holder_that_restarts_during_a_response_is_asked_again_within_the_totality_limit() {
+    let mut script = create_script(2, &[HOLDER]);
+    script.set_payload_size(60_000);
+    let mut run = script.start_run();
+    run.apply_operations(&[Partition], &[RETURNING]);
+    run.run_until(RESTART_MS);
+    let throttle = Throttle::Link { downlink: 1_000_000, uplink: 25_000 };
+    run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
+    run.apply_operations(&[Heal], &[]);
+    let has_partial_response =
+        |run: &mut Run| run.simulation.get_endpoint(RETURNING).has_partial_response(MemberId(HOLDER as u16));
+    run.wait_until(TOTALITY_MS, 10, has_partial_response);
+    run.apply_operations(&[Kill], &[HOLDER]);
+    run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], None));
+    // The search starts meanwhile, and ends the ordinary pulls.
+    run.run_for(1500);
+    run.apply_operations(&[Restart], &[HOLDER]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING)), (Vec::new(), vec![0, 1]));
+}
