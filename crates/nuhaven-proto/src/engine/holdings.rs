@@ -15,15 +15,15 @@ use crate::wire::{Packet, SlotRange, SlotRanges, Target};
 impl Engine {
     pub(super) fn handle_pull(&mut self, peer: MemberId, targets: Vec<Target>, extent: Extent, byte_limit: u32) {
         self.responder.start_pull(peer, self.get_role(peer), byte_limit);
+        let mut lookups = Vec::with_capacity(targets.len());
         for target in targets {
             match self.find_source(target, extent) {
-                Some((lookup, extent)) => {
-                    self.responder.queue_lookup(self.now.monotonic, &self.limits, peer, lookup, extent)
-                }
+                Some(source) => lookups.push(source),
                 None if self.serve_from_outbox(peer, target) => {}
                 None => self.responder.refuse_pull(peer, target.slot),
             }
         }
+        self.responder.queue_lookups(self.now.monotonic, &self.limits, peer, &lookups);
     }
 
     fn find_source(&mut self, Target { slot, id }: Target, extent: Extent) -> Option<(Lookup, Extent)> {

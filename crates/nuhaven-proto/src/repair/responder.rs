@@ -159,21 +159,30 @@ impl Responder {
         Some(member)
     }
 
-    /// `lookup` is a [`Lookup::Message`] or a [`Lookup::Delivery`].
-    pub fn queue_lookup(&mut self, now: Duration, limits: &Limits, member: MemberId, lookup: Lookup, extent: Extent) {
-        if self.peers[member].lookups.is_empty() {
+    /// Each lookup is a [`Lookup::Message`] or a [`Lookup::Delivery`]. A peer repeats its pull while a slow link blocks it
+    /// here, so a repeat only renews the queued lookup.
+    pub fn queue_lookups(&mut self, now: Duration, limits: &Limits, member: MemberId, lookups: &[(Lookup, Extent)]) {
+        if self.peers[member].lookups.is_empty() && !lookups.is_empty() {
             self.peers[member].start_wait(now, limits);
             self.insert_into_orders(member);
         }
-        let peer = &mut self.peers[member];
+        let (peer, mut unqueued) = (&mut self.peers[member], BTreeSet::from_iter(lookups.iter().copied()));
+        for (expires_at, lookup, extent) in &mut peer.lookups {
+            if unqueued.remove(&(*lookup, *extent)) {
+                *expires_at = now + RESPONSE_LIFETIME;
+            }
+        }
         let (peer_count, min_size) = match peer.role {
             Role::Voter => (limits.role_weights.other_count, PEER_QUEUE_SIZES.0),
             Role::Observer => (self.order.len(), 1),
         };
-        if peer.lookups.len() < (MAX_QUEUED_LOOKUPS / peer_count.max(1)).clamp(min_size, PEER_QUEUE_SIZES.1) {
-            peer.lookups.push_back((now + RESPONSE_LIFETIME, lookup, extent));
-        } else {
-            self.expired_count += 1;
+        let max_size = (MAX_QUEUED_LOOKUPS / peer_count.max(1)).clamp(min_size, PEER_QUEUE_SIZES.1);
+        for &(lookup, extent) in lookups.iter().filter(|key| unqueued.remove(key)) {
+            if peer.lookups.len() < max_size {
+                peer.lookups.push_back((now + RESPONSE_LIFETIME, lookup, extent));
+            } else {
+                self.expired_count += 1;
+            }
         }
     }
 
@@ -283,8 +292,7 @@ impl Responder {
         if !has_turn || queues.get_queued_bytes(member) >= MAX_PEER_BACKLOG || (result.is_err() && !may_read) {
             return None;
         }
-        // A peer repeats its pull while a slow link blocks it here. One response answers all copies.
-        peer.lookups.retain(|&(_, other_lookup, other_extent)| (other_lookup, other_extent) != (lookup, extent));
+        peer.lookups.pop_front();
         let owner = LookupOwner { purpose: Purpose::Pull, member, number: extent as u64 };
         let mut byte_count = 0;
         if let Ok(found) = result {
@@ -391,7 +399,7 @@ mod tests {
             for member in (1..=1 + if now.as_secs() < 20 { 0 } else { later_count }).map(MemberId) {
                 if responder.peers[member].lookups.is_empty() {
                     responder.start_pull(member, Role::Voter, u32::MAX);
-                    responder.queue_lookup(now, &limits, member, lookup, Extent::Header);
+                    responder.queue_lookups(now, &limits, member, &[(lookup, Extent::Header)]);
                 }
             }
             let mut transmits = Vec::new();
@@ -423,7 +431,7 @@ mod tests {
             responder.set_partner_rates(now, is_paused(millis).then_some((MemberId(1), 1e6)).into_iter().collect());
             for member in (1..=100).map(MemberId) {
                 responder.start_pull(member, Role::Voter, u32::MAX);
-                responder.queue_lookup(now, &limits, member, lookup, Extent::Message);
+                responder.queue_lookups(now, &limits, member, &[(lookup, Extent::Message)]);
             }
             responder.poll_responses(now, &limits, &EmptyQueues, &mut storage, &mut transmits);
             transmits.drain(..).filter(|transmit| transmit.peer == MemberId(1)).count()
