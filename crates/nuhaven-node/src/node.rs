@@ -111,13 +111,14 @@ pub fn run_until(
     let (peer_address, api_address) = (socket.local_address(), listener.local_addr()?);
     let server = Server::new(listener, &config.api)?;
 
-    let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system, config.to_store_config())
-        .with_context(|| format!("cannot open the log in {:?}", config.data_directory))?;
+    let describe_log_error = || format!("cannot open the log in {:?}", config.data_directory);
+    let log = nuhaven_store::recover_log(file_system, config.to_store_config()).with_context(describe_log_error)?;
+    let roster_backup = RosterBackup::new(&config.data_directory);
+    let rosters = RosterHistory::new(roster_backup.select_latest(configured_roster.clone())?, &log.recovered.rosters)
+        .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;
+    let (writer, flusher, reader, recovered) = log.start(Some(&rosters)).with_context(describe_log_error)?;
     write_token_marker(config)?;
     let disk = DiskMonitor::new(config)?;
-    let roster_backup = RosterBackup::new(&config.data_directory);
-    let rosters = RosterHistory::new(roster_backup.select_latest(configured_roster.clone())?, &recovered.rosters)
-        .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;
     let roster = rosters.current().roster().clone();
     let clock = Clock::new(hooks.clock_offset_ms);
     let (log_state, revisions) = (LogState::new(&recovered), StoredRevisions::new(&recovered));

@@ -49,6 +49,7 @@ mod writer;
 
 use std::sync::Arc;
 
+use nuhaven_proto::roster::RosterHistory;
 use nuhaven_proto::storage::Recovered;
 
 pub use api::*;
@@ -68,13 +69,36 @@ pub use reader::Reader;
 pub use verify::verify;
 pub use writer::Writer;
 
-/// Opens or creates the log. Everything that it reports has been synced.
+/// Opens or creates a log that has no [`CurrentState`].
 pub fn open(file_system: impl FileSystem, config: Config) -> Result<(Writer, Flusher, Reader, Recovered), StoreError> {
+    recover_log(file_system, config)?.start(None)
+}
+
+/// A log to which the limits of its `config` are not applied yet.
+pub struct RecoveredLog {
+    shared: Arc<shared::Shared>,
+    config: Config,
+    pub recovered: Recovered,
+}
+
+/// Reads or creates the log. Everything that it reports has been synced.
+pub fn recover_log(file_system: impl FileSystem, config: Config) -> Result<RecoveredLog, StoreError> {
     config.check_limits()?;
     let (state, archive, repair_count) = recovery::recover_log(&file_system, &config)?;
     let shared = Arc::new(shared::Shared::new(Box::new(nonblocking::CheckedFileSystem(file_system)), state));
     shared.repair_count.store(repair_count, std::sync::atomic::Ordering::Relaxed);
     let recovered = recovery::build_recovered(&shared, archive)?;
-    let flusher = nonblocking::run_as_flusher(|| Flusher::new(shared.clone(), config))?;
-    Ok((Writer::new(shared.clone()), flusher, Reader::new(shared), recovered))
+    Ok(RecoveredLog { shared, config, recovered })
+}
+
+impl RecoveredLog {
+    /// Applies the limits. Pass the rosters of the [`CurrentState`], if there is one, so that it gets every record first.
+    pub fn start(
+        self,
+        state_rosters: Option<&RosterHistory>,
+    ) -> Result<(Writer, Flusher, Reader, Recovered), StoreError> {
+        let Self { shared, config, recovered } = self;
+        let flusher = nonblocking::run_as_flusher(|| Flusher::new(shared.clone(), config, state_rosters))?;
+        Ok((Writer::new(shared.clone()), flusher, Reader::new(shared), recovered))
+    }
 }

@@ -9,9 +9,7 @@ use nuhaven_proto::storage::{
     EntryKey, FinishedLookup, Found, Lookup, LookupOwner, NotInMemory, Record, Recovered, Storage,
 };
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Slot};
-use nuhaven_store::{
-    Config, FOLLOWER_POLL_INTERVAL, Flusher, MemoryFileSystem, Reader, StoreError, StringPool, Writer,
-};
+use nuhaven_store::{FOLLOWER_POLL_INTERVAL, Flusher, MemoryFileSystem, Reader, StoreError, StringPool, Writer};
 use parking_lot::Mutex;
 
 use super::cost::{Work, WorkMeter};
@@ -59,12 +57,11 @@ pub struct Disk {
 impl Disk {
     pub fn open(
         file_system: &MemoryFileSystem,
-        config: Config,
+        (writer, flusher, reader, recovered): (Writer, Flusher, Reader, Recovered),
         monitor: SharedMonitor,
         string_pool: StringPool,
         meter: WorkMeter,
-    ) -> Result<(Self, Box<dyn Storage>, Recovered), StoreError> {
-        let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system.clone(), config)?;
+    ) -> (Self, Box<dyn Storage>, Recovered) {
         let committed = Arc::<Mutex<Committed>>::default();
         let storage = ObservedStorage {
             writer,
@@ -86,7 +83,7 @@ impl Disk {
             maintenance_at: 0,
             has_failed: false,
         };
-        Ok((disk, Box::new(storage), recovered))
+        (disk, Box::new(storage), recovered)
     }
 
     pub fn write_end(&self) -> Nanos {

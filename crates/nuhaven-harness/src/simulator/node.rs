@@ -139,13 +139,18 @@ impl Node {
         };
         let unpruned_log =
             scenario.arguments.retention_bytes.map(|_| (self.file_system.take_snapshot(), config.clone()));
+        let log = nuhaven_store::recover_log(self.file_system.clone(), config)?;
+        let rosters = match log.recovered.rosters.is_empty() && self.configured_roster.roster().version == 1 {
+            true => environment.first_rosters.clone(),
+            false => RosterHistory::new(self.configured_roster.clone(), &log.recovered.rosters)?,
+        };
         let (disk, storage, recovered) = Disk::open(
             &self.file_system,
-            config,
+            log.start(options.state.then_some(&rosters))?,
             self.monitor.clone(),
             environment.string_pool.clone(),
             self.meter.clone(),
-        )?;
+        );
         // A start enforces `max_bytes` and can prune the entries of the interrupted write, which no client has read.
         // The 410 is then correct. The client reads them from a copy, so that the checker gets the whole log.
         if let Some(client) = self.client.as_mut().filter(|client| client.is_cursor_pruned(&disk.reader))
@@ -157,10 +162,6 @@ impl Node {
             client.handle_disconnect(environment.to_schedule_time(time));
         }
         self.monitor.iter().for_each(|monitor| monitor.lock().handle_start(&recovered));
-        let rosters = match recovered.rosters.is_empty() && self.configured_roster.roster().version == 1 {
-            true => environment.first_rosters.clone(),
-            false => RosterHistory::new(self.configured_roster.clone(), &recovered.rosters)?,
-        };
         let roster = rosters.current().roster().clone();
         let uplink_speed = (options.configured_uplink_by_node.get(&self.member.index()).copied())
             .or(scenario.get_link_speeds(self.member.index()).map(|(_, uplink_speed)| uplink_speed));

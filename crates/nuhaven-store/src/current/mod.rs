@@ -37,7 +37,7 @@ pub(crate) use table::Table;
 pub use transitions::RecordEffect;
 use updater::Updater;
 
-use crate::{Cursor, Delivery, EntryBody, FileId, Filter, ReadError, Reader};
+use crate::{Cursor, Delivery, EntryBody, FileId, Filter, Follower, ReadError, Reader};
 
 /// One thread writes it, with [`Self::apply_log`] and [`Self::run_job`]. Queries only read, and can block on that thread.
 #[derive(Clone)]
@@ -47,6 +47,8 @@ pub struct CurrentState {
     rosters: Arc<Mutex<(u64, RosterHistory)>>,
     /// `None` until the files are loaded, and after a failed sync.
     updater: Arc<Mutex<Option<Updater>>>,
+    /// It outlives an updater that has failed.
+    follower: Follower,
     requests: Arc<Requests>,
 }
 
@@ -89,11 +91,14 @@ pub struct StateSelection {
 }
 
 impl CurrentState {
-    /// Call it once for each store, before its flusher runs. If the files cannot be loaded, each [`Self::apply_log`]
+    /// A store has one at a time. Call it before the flusher runs. If the files cannot be loaded, each [`Self::apply_log`]
     /// tries again.
     pub fn open(reader: &Reader, rosters: RosterHistory) -> Self {
-        let (updater, requests) = (Arc::new(Updater::load(reader).ok().into()), Arc::new(Requests::new(None)));
-        Self { reader: reader.clone(), rosters: Arc::new((0, rosters).into()), updater, requests }
+        let oldest_cursor = reader.get_oldest_cursor();
+        let follower = reader.shared.followers.lock().add_state_follower(oldest_cursor);
+        let updater = Arc::new(Updater::load(reader, follower.clone()).ok().into());
+        let requests = Arc::new(Requests::new(None));
+        Self { reader: reader.clone(), rosters: Arc::new((0, rosters).into()), updater, follower, requests }
     }
 
     /// Lets queries wait for the end of the log. `wake_writer` must make another thread call [`Self::apply_log`].
@@ -108,7 +113,7 @@ impl CurrentState {
         self.requests.serve_requests(|| {
             let updater = match &mut *guard {
                 Some(updater) => updater,
-                None => guard.insert(Updater::load(&self.reader)?),
+                None => guard.insert(Updater::load(&self.reader, self.follower.clone())?),
             };
             // The engine passes a roster before any delivery that it has signed becomes durable.
             let (end, (roster_change_count, rosters)) = (self.reader.get_end_cursor(), self.rosters.lock().clone());
@@ -139,7 +144,7 @@ impl CurrentState {
         })
     }
 
-    /// Call it at a shutdown, because the next start may prune the whole log.
+    /// Applies the log, and lets retention prune all of it.
     pub fn sync_files(&self) -> Result<(), ReadError> {
         self.use_updater(|updater| Ok(updater.sync_files()?))
     }

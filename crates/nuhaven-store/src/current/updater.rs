@@ -32,7 +32,7 @@ pub struct Updater {
 }
 
 impl Updater {
-    pub fn load(reader: &Reader) -> Result<Self, StoreError> {
+    pub fn load(reader: &Reader, follower: Follower) -> Result<Self, StoreError> {
         let first_cursor = reader.shared.state.read().get_cursor(0);
         let file_system = &*reader.shared.file_system;
         let (mut files, mut table) = Files::load(file_system, first_cursor)?;
@@ -61,7 +61,8 @@ impl Updater {
         table.transitions.start_generation(reader.get_end_cursor().position);
         table.position = cursor.position;
         *reader.shared.current_table.write() = table;
-        let (follower, ceilings) = (reader.register_follower(cursor), Ceilings::default());
+        follower.advance(cursor);
+        let ceilings = Ceilings::default();
         Ok(Self { reader: reader.clone(), files, cursor, follower, ceilings, roster_change_count: None })
     }
 

@@ -19,6 +19,7 @@ use std::io::ErrorKind;
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
+use nuhaven_proto::roster::RosterHistory;
 use nuhaven_proto::types::{MessageRef, Now};
 
 pub use self::recent_entries::FOLLOWER_POLL_INTERVAL;
@@ -101,7 +102,11 @@ pub struct Flusher {
 }
 
 impl Flusher {
-    pub(crate) fn new(shared: Arc<Shared>, mut config: Config) -> Result<Self, StoreError> {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        mut config: Config,
+        state_rosters: Option<&RosterHistory>,
+    ) -> Result<Self, StoreError> {
         config.segment_size = config.segment_size.min(config.max_bytes / MIN_SEGMENT_COUNT);
         config.min_snapshot_change_count =
             config.min_snapshot_change_count.min(config.max_bytes / MAX_BYTES_PER_CHANGE);
@@ -138,7 +143,7 @@ impl Flusher {
             reconnection: reconnection::Reconnection::default(),
             postponed_steps: BTreeSet::new(),
         };
-        match flusher.run_unless_failed(Self::prepare_files) {
+        match flusher.run_unless_failed(|flusher| flusher.prepare_files(state_rosters)) {
             Err(StoreError::Io(error)) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
                 tracing::error!(%error, "the disk is full; the log serves reads and accepts no write");
                 flusher.shared.state.write().add_missing_runs();
@@ -151,10 +156,10 @@ impl Flusher {
     }
 
     /// Applies the limits, continues in the present format, and writes the missing indexes.
-    fn prepare_files(&mut self) -> Result<(), StoreError> {
+    fn prepare_files(&mut self, state_rosters: Option<&RosterHistory>) -> Result<(), StoreError> {
         self.shared.state.write().max_age_micros = self.get_max_age_micros();
         // A lowered limit takes effect before any index is rebuilt, because the disk may be full.
-        self.apply_lowered_limit()?;
+        self.apply_lowered_limit(state_rosters)?;
         if self.shared.state.read().format_version < FORMAT_VERSION {
             self.close_segment()?;
             // That of format 5 also lists pruned updates.

@@ -1,7 +1,7 @@
 //! Gives the followers time to read an entry before the size limit prunes it.
 //!
 //! If open messages fill the limit and the disk lacks the working space, each sync needs the space of the previous one.
-//! It then waits for the followers. One that misses [`MIN_READ_TIME`] is overtaken, and delays no later sync.
+//! It then waits for the followers. A client that misses [`MIN_READ_TIME`] is overtaken, and delays no later sync.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,6 +33,10 @@ impl RecentEntries {
 }
 
 impl Flusher {
+    pub(super) fn has_recent_entry(&self) -> bool {
+        self.shared.state.read().positions().end > self.recent_entries.first_position
+    }
+
     /// Returns whether the oldest retained segment has a recent entry that a follower has not read.
     pub(super) fn has_recent_unread_entry(&self) -> bool {
         let positions = self.shared.state.read().retained_segments()[0].positions();

@@ -3,13 +3,15 @@
 //! A segment goes in two steps. A durable record prunes its entries. Once no retained entry needs a message in its
 //! file, [`super::relocation`] deletes the file.
 
+use nuhaven_proto::roster::RosterHistory;
+
 use super::relocation::{MAX_COPY_RATIO, Progress};
 use super::{Flusher, Step, append::SyncPlan};
 use crate::entry::StoredEntry;
 use crate::floors::Floors;
 use crate::record::LogRecord;
 use crate::writer::Operation;
-use crate::{FileId, StoreError};
+use crate::{CurrentState, FileId, Reader, StoreError};
 
 /// The active segment is closed when its first delivery has reached this fraction of `max_age`.
 pub(super) const SEGMENTS_PER_MAX_AGE: u64 = 8;
@@ -18,8 +20,9 @@ pub(super) const SEGMENTS_PER_MAX_AGE: u64 = 8;
 pub(super) const MIN_RELOCATION_BUDGET: u64 = 256 << 10;
 
 impl Flusher {
-    /// Prunes a log that starts above `max_bytes`. The reserve provides the space for that on a full disk.
-    pub(super) fn apply_lowered_limit(&mut self) -> Result<(), StoreError> {
+    /// Prunes a log that starts above `max_bytes`. The reserve provides the space for that on a full disk, and for
+    /// the current state, which exists if there are `state_rosters`, to apply the records first.
+    pub(super) fn apply_lowered_limit(&mut self, state_rosters: Option<&RosterHistory>) -> Result<(), StoreError> {
         // The reserve of a higher limit would displace history.
         if self.shared.state.read().reserve_size > self.get_max_reserve_size() {
             self.release_reserve()?;
@@ -28,7 +31,14 @@ impl Flusher {
             self.release_reserve()?;
             self.close_full_segment()?;
             self.delete_expired_key_files()?;
+            let reader = Reader::new(self.shared.clone());
+            let current_state = state_rosters.map(|rosters| CurrentState::open(&reader, rosters.clone()));
             self.try_free_space(SyncPlan::default(), u64::MAX)?;
+            match current_state.as_ref().map(CurrentState::sync_files) {
+                Some(Ok(())) => _ = self.try_free_space(SyncPlan::default(), u64::MAX)?,
+                Some(Err(error)) => tracing::warn!(%error, "cannot sync the current state; its records are not pruned"),
+                None => {}
+            }
             self.shared.damage.lock().index_files.clear();
         }
         Ok(())
@@ -65,12 +75,17 @@ impl Flusher {
                 continue;
             }
             drop(state);
-            if can_free && self.has_recent_unread_entry() {
+            if !can_free {
+                break;
+            }
+            let is_needed_by_state = self.is_needed_by_state(plan);
+            if is_needed_by_state || self.has_recent_unread_entry() {
                 // The current state releases only closed segments.
                 self.close_only_segment()?;
-                return Ok(false);
+                // If the state stays behind, each sync with entries waits for it once, and then uses the headroom.
+                return Ok(is_needed_by_state && !self.has_recent_entry());
             }
-            if !can_free || !self.try_prune_entries("max_size_mib")? {
+            if !self.try_prune_entries("max_size_mib")? {
                 break;
             }
         }

@@ -12,6 +12,16 @@ use crate::{FileId, StoreError};
 /// The reserve is at most `max_bytes` divided by this.
 const RESERVE_DIVISOR: u64 = 12;
 
+/// The space of the files at a planned sync, in bytes.
+struct Usage {
+    history_limit: u64,
+    /// See [`Flusher::estimate_headroom`]. It includes `open_headroom`.
+    headroom: u64,
+    open_headroom: u64,
+    /// Above `history_limit`, with `headroom`.
+    excess_bytes: u64,
+}
+
 impl Flusher {
     /// Returns whether the sync of `plan` requires the oldest segment to be pruned.
     ///
@@ -19,10 +29,7 @@ impl Flusher {
     /// entries that a follower has not read, and by a segment that has most of the history. All three need a disk with room.
     pub(super) fn is_over_limit(&self, plan: SyncPlan) -> Result<bool, StoreError> {
         let state = self.shared.state.read();
-        let (history_headroom, open_headroom) = self.estimate_headroom(&state, plan);
-        let (headroom, key_bytes) = (history_headroom + open_headroom, state.get_key_bytes());
-        let history_limit = self.config.max_bytes.saturating_sub(self.get_key_space(key_bytes));
-        let excess_bytes = (state.get_disk_bytes() - key_bytes + headroom).saturating_sub(history_limit);
+        let Usage { history_limit, headroom, open_headroom, excess_bytes } = self.estimate_usage(&state, plan);
         if excess_bytes == 0 {
             return Ok(false);
         }
@@ -32,6 +39,23 @@ impl Flusher {
         let is_allowed = excess_bytes <= self.estimate_exempt_size(&state) + open_headroom
             || excess_bytes <= self.config.working_bytes && is_needed();
         Ok(!is_allowed || self.shared.file_system.get_available_bytes()? < headroom)
+    }
+
+    /// Returns whether the oldest segment must stay for the current state, even on a full disk. Every node may lack room at
+    /// once, and none could then fetch the entries. A state that is behind by the whole working space is overtaken.
+    pub(super) fn is_needed_by_state(&self, plan: SyncPlan) -> bool {
+        let state = self.shared.state.read();
+        let Usage { open_headroom, excess_bytes, .. } = self.estimate_usage(&state, plan);
+        self.shared.followers.lock().is_state_before(state.retained_segments()[0].positions().end)
+            && excess_bytes <= self.estimate_exempt_size(&state) + open_headroom + self.config.working_bytes
+    }
+
+    fn estimate_usage(&self, state: &State, plan: SyncPlan) -> Usage {
+        let (history_headroom, open_headroom) = self.estimate_headroom(state, plan);
+        let (headroom, key_bytes) = (history_headroom + open_headroom, state.get_key_bytes());
+        let history_limit = self.config.max_bytes.saturating_sub(self.get_key_space(key_bytes));
+        let excess_bytes = (state.get_disk_bytes() - key_bytes + headroom).saturating_sub(history_limit);
+        Usage { history_limit, headroom, open_headroom, excess_bytes }
     }
 
     /// Returns the space for writing `message_count` open messages of `message_bytes`, with their share of the checkpoints.

@@ -21,7 +21,7 @@ fn create_slot(sender: u16, index: u32) -> Slot {
     Slot { sender: MemberId(sender), seq: Seq::new(1, Seq::MIN_TERM + 1, index) }
 }
 
-fn create_rosters() -> RosterHistory {
+pub fn create_rosters() -> RosterHistory {
     let create_member = |index: u8| Member {
         reserved_bytes_per_second: (u16::from(index) == SMALL_SENDER).then_some(1000),
         ..Member::new(
@@ -43,7 +43,7 @@ fn open_state(disk: &MemoryFileSystem, nonce: u64) -> (TestStore, CurrentState) 
 }
 
 /// Its timestamp is `index`.
-fn sign_update(sender: u16, index: u32, values: AttributeValues<'_>, payload_size: usize) -> Message {
+pub fn sign_update(sender: u16, index: u32, values: AttributeValues<'_>, payload_size: usize) -> Message {
     let content = Content {
         attributes: values.encode().unwrap(),
         payload: vec![index as u8; payload_size].into(),
@@ -52,12 +52,12 @@ fn sign_update(sender: u16, index: u32, values: AttributeValues<'_>, payload_siz
     sign_content(create_slot(sender, index), index.into(), content)
 }
 
-fn set_subject(subject: &str) -> AttributeValues<'_> {
+pub fn set_subject(subject: &str) -> AttributeValues<'_> {
     AttributeValues { subject: Some(subject), ..AttributeValues::default() }
 }
 
 /// Returns the ids of the entries, and the senders whose fetch an answer waits for. Asserts that no sender is partial.
-fn read_state(state: &CurrentState, unix_micros: u64) -> (Vec<MessageId>, Vec<MemberId>) {
+pub fn read_state(state: &CurrentState, unix_micros: u64) -> (Vec<MessageId>, Vec<MemberId>) {
     let selection = select_state(state, unix_micros, false);
     assert_eq!(selection.partial_senders, [], "partial_senders");
     (read_ids(state, &selection), selection.incomplete_senders)

@@ -15,6 +15,7 @@ mod retention;
 mod saved_keys;
 mod search;
 mod sectors;
+mod state_retention;
 mod support;
 mod upgrade;
 mod working_space;

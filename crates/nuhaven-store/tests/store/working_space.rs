@@ -25,7 +25,7 @@ fn create_backlog(sender: u16, multiple: u32) -> Vec<Message> {
     create_chain(sender, 0..multiple * (MAX_BYTES / PAYLOAD_SIZE as u64) as u32, PAYLOAD_SIZE)
 }
 
-fn append_deliveries(store: &mut TestStore, messages: &[Message]) {
+pub fn append_deliveries(store: &mut TestStore, messages: &[Message]) {
     for message in messages {
         store.writer.append(Record::Message(message));
         store.writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
