@@ -9,7 +9,7 @@ use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{Class, MemberId, MessageId, Seq, Slot};
 use nuhaven_proto::wire;
 
-use crate::script::{HIGH_INCARNATION, Run, Script, TOTALITY_MS};
+use crate::script::{HIGH_INCARNATION, Run, Script, TOTALITY_MS, check_cases};
 
 /// Only nodes below `founder_count` are in roster version 1.
 fn create_script(founder_count: usize, node_count: usize) -> Script {
@@ -185,4 +185,29 @@ fn count_delivered_descendants(rotates_key: bool) -> usize {
 fn descendant_does_not_get_the_message_of_a_replaced_key_delivered() {
     assert_eq!(count_delivered_descendants(false), 3, "precondition: all are delivered while the key is current");
     assert_eq!(count_delivered_descendants(true), 0);
+}
+
+/// The roster that replaces one of four members arrives during each phase of that member's last update.
+#[test]
+fn last_update_of_a_replaced_member_reaches_all_nodes_or_none_within_the_totality_limit() {
+    const REVOKED: usize = 3;
+    let cases = (1..=4).flat_map(|seed| (0..400).step_by(20).map(move |delay_ms| (seed, delay_ms)));
+    check_cases(cases.flat_map(|case| [(case, false), (case, true)]), |((seed, delay_ms), is_killed)| {
+        let mut script = create_script(4, 5);
+        script.arguments.seed = seed;
+        let mut run = script.start_run();
+        run.run_for(3000);
+        run.publish_update(REVOKED);
+        run.run_for(delay_ms);
+        if is_killed {
+            run.apply_operations(&[Kill], &[REVOKED]);
+        }
+        run.simulation.apply_action(&Action::ChangeMembers { added_count: 1, revoked_nodes: vec![REVOKED] });
+        run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+        let counts = [TOTALITY_MS, 4 * TOTALITY_MS].map(|duration_ms| {
+            run.run_for(duration_ms);
+            [0, 1, 2, 4].map(|node| run.simulation.get_reader(node).get_end_cursor().position())
+        });
+        assert!(counts[0] == counts[1] && counts[0].iter().all(|&count| count == counts[0][0]), "counts {counts:?}");
+    });
 }

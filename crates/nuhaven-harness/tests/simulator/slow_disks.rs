@@ -139,6 +139,38 @@ fn decided_message_has_every_link_checked_after_a_restart() {
     }
 }
 
+/// Each link takes a read of 10 ms. Only a link that was compared may appear under `links`, so no delivery omits those reads.
+#[test]
+#[should_panic(expected = "known issue K25")]
+fn known_issue_k25_backlog_with_many_old_links_takes_a_slow_disk_over_5_s() {
+    const RESTART_MS: u64 = 100_000;
+    let mut script = Script::new().with_load(0..30_000, 0..1);
+    (script.options.read_micros, script.options.segment_size) = (10_000, Some(SEGMENT_SIZES[1]));
+    let mut attack = Attack::start(script);
+    attack.simulation.apply_operation_at(35_000, Operation::Kill, [15]);
+    let versions = attack.simulation.list_deliveries(0);
+    let mut history = Vec::from_iter(versions.iter().map(|version| MessageRef { slot: version.slot, id: version.id }));
+    history.sort_by_key(|link| link.id);
+    let mut last = None;
+    for (index, links) in (0..8).zip(history.chunks(MAX_LINK_COUNT)) {
+        let prev = last.as_ref().map(|last: &Message| last.header().reference());
+        let message = attack.sign_message(1, index, |draft| {
+            (draft.slot, draft.prev, draft.content.links) = (draft.slot.with_index(index.into()), prev, links.to_vec());
+        });
+        attack.offer_message(&message, HONEST);
+        attack.simulation.run_for(Duration::from_secs(5));
+        last = Some(message);
+    }
+    let (mut simulation, last_id) = (attack.simulation, last.unwrap().header().id());
+    simulation.apply_operation_at(RESTART_MS, Operation::Restart, [15]);
+    let is_delivered = [5000, 30_000].map(|delay_ms| {
+        simulation.run_until_ms(RESTART_MS + delay_ms);
+        simulation.get_reader(15).find_by_id(last_id).unwrap().is_some()
+    });
+    assert!(is_delivered[1], "the catch-up has stalled");
+    assert!(is_delivered[0], "known issue K25");
+}
+
 #[test]
 fn old_history_is_checked_for_links_forks_and_equivocation() {
     let mut attack = Attack::start(create_script(SMALL_SEGMENT_SIZE));
