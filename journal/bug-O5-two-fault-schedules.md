@@ -14,6 +14,8 @@ once they are read or 1 s old. The current state is such a reader too. No disk s
 
 **Tests.** `follower_at_the_end_of_the_log_reads_every_entry_on_an_almost_full_disk`, which was the expected failure, and `stalled_follower_delays_one_flush_by_1_s_on_an_almost_full_disk`.
 
+On real processes, a node with 3 MiB free sent an outbox of 580 updates of 65 kB in 5.4 s, as before. Its stream got 580 records instead of 513. With 1 MiB free, it stops with a full disk, as before.
+
 **Cost.** On such a disk, the node writes only as fast as its streams read. One that stalls delays a sync by 1 s and then gets `pruned`; a client can repeat that by reconnecting. With room for the working space, no sync waits
 unless 256 MiB arrive within a second.
 

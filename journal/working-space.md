@@ -40,7 +40,7 @@ The [manual](../docs/storage.md#working-space) has the summary.
 | Records that an open stream has not read | What the first row leaves. | When the stream has read them or closes. For 5 s after a start, a catch-up counts as unread, so that clients can reconnect. |
 | An old segment that has nearly all of the history after the limit was lowered | What the first row leaves. One segment can need the file before it too. | When later segments fill a quarter of the limit. |
 
-The age limit prunes unread records too.
+The age limit prunes unread records too. On a disk without room, a sync [waits up to 1 s](bug-O5-two-fault-schedules.md) for the streams, and the records that the [current state lacks](bug-C20-pruning-overtakes-the-state.md) stay.
 
 History is pruned in the order of delivery. After a catch-up that exceeds the size limit, a quiet sender's latest update can therefore go before a busy sender's older ones.
 
