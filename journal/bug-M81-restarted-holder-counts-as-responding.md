@@ -12,3 +12,5 @@ that has a partial response and is heard, and the new process was heard. [M47](b
 **Test.** `holder_that_restarts_during_a_response_is_asked_again_within_the_totality_limit`.
 
 **Cost.** If a congested link starves the old session of a running holder for 2 s after a new handshake, that holder's deadline runs at the normal speed meanwhile.
+
+**What remains.** The fragment of a holder that stays down counts for up to 9 s while other members' responses arrive, since a full downlink starves single sessions. In schedule 770018 on top of 59dc6de1, that made a gap 3 s late.
