@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot, Transmit, Votes};
-use nuhaven_proto::wire::{Answer, Floor, Packet, Probe, ProbeReply, RosterSummary, StreamPosition};
+use nuhaven_proto::wire::{Answer, Floor, Packet, Probe, ProbeReply, PromiseAge, RosterSummary, StreamPosition};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -90,6 +90,7 @@ fn create_probe_reply(context: &mut Context, peer: MemberId, probe: &Probe) -> P
         is_cut_off: false,
         is_leaf: peer.index() % 4 == 1,
         evidence_digest: context.rng.random(),
+        promise: Some(PromiseAge { term: u32::MAX, age_millis: 0 }),
     }
 }
 

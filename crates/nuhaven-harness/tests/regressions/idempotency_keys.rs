@@ -3,7 +3,7 @@
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
 use nuhaven_oracle::{Failure, Response, TOTALITY_LIMIT};
-use nuhaven_proto::engine::{FailureCause, Link, PublishError, PublishRequest, UpdateState, UpdateStatus};
+use nuhaven_proto::engine::{Link, PublishError, PublishRequest, UpdateState, UpdateStatus};
 use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 
@@ -403,24 +403,4 @@ fn request_that_was_lost_with_a_disk_is_published_by_its_retry_after_a_gap() {
     run.run_for(2 * GAP_TIMEOUT_MS);
     assert!(!run.list_gaps(SENDER).is_empty(), "precondition: the first update is in a gap");
     run.assert_publications([1], &expected);
-}
-
-#[test]
-fn update_that_a_cut_off_host_has_queued_does_not_follow_the_newer_one_of_its_standby() {
-    let mut run = Script::new(5).start_run();
-    run.run_for(5000);
-    run.apply_operations(&[Partition], &[SENDER]);
-    run.simulation.apply_action(&Action::StartClone { node: SENDER });
-    let queued = run.publish_request(SENDER, create_reply("closed", &[])).unwrap();
-    assert_eq!(queued.state, UpdateState::Queued, "precondition: the host has not fenced");
-    run.run_for(5000);
-    run.switch_directory(SENDER);
-    run.apply_operations(&[Heal], &[SENDER]);
-    run.run_for(5000);
-    let newer = run.publish_request(SENDER, create_reply("open", &[])).unwrap().reference.unwrap();
-    run.run_for(5000);
-    run.resume_other_process(SENDER);
-    run.run_for(15_000);
-    assert_eq!(run.list_updates(1), [newer]);
-    assert_eq!(run.list_failure_causes(SENDER), [FailureCause::Overtaken]);
 }

@@ -29,6 +29,7 @@ mod roster_changes;
 mod roster_forks;
 mod script;
 mod searches;
+mod second_hosts;
 mod sender_order;
 mod sender_waits;
 mod state_clocks;

@@ -33,6 +33,7 @@ impl Engine {
             is_cut_off: self.liveness.is_disconnected(),
             is_leaf: !self.relay.is_relay(),
             evidence_digest: self.broadcast.evidence().digest(),
+            promise: self.get_promise_age(peer),
         };
         self.send_reply(peer, &Packet::ProbeReply(reply));
     }
@@ -60,6 +61,7 @@ impl Engine {
         if self.is_other_branch(reply.roster) {
             return;
         }
+        reply.promise.into_iter().for_each(|promise| self.handle_promise_age(peer, probed_at, promise));
         // A member votes only after a quorum has answered it.
         if reply.is_voting {
             self.key_acceptance.record_acceptance();

@@ -1,6 +1,7 @@
 //! Routes the fence: other members' requests to the acceptor, and the replies to this node's own to the publisher.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
@@ -11,7 +12,7 @@ use crate::flow::Allowances;
 use crate::message::{Header, Message};
 use crate::roster::Role;
 use crate::types::{Class, MemberId, MessageRef, Transmit};
-use crate::wire::{MAX_PULL_TARGETS, Packet, Target};
+use crate::wire::{MAX_PULL_TARGETS, Packet, PromiseAge, Target};
 
 /// The members that are asked at once for one claimed message.
 const PULL_SOURCE_COUNT: usize = 2;
@@ -74,6 +75,7 @@ impl Engine {
                 self.liveness.record_restart(sender);
             }
         }
+        self.acceptor.record_request(self.now.monotonic, sender, request.term);
         let slots = self.list_proposal_slots(sender, signing_key);
         if let Some(tip) = request.tip.filter(|_| slots.iter().all(|voted| voted.slot.seq.term() <= request.term)) {
             if let Some(missing) = self.broadcast.find_missing_original(tip) {
@@ -123,7 +125,19 @@ impl Engine {
     }
 
     pub(super) fn handle_promised_term(&mut self, peer: MemberId, term: u32) {
-        self.publisher.handle_promised_term(self.broadcast.samples(), peer, term);
+        self.publisher.handle_promised_term(self.durability.log(), self.broadcast.samples(), peer, term);
+    }
+
+    pub(super) fn get_promise_age(&self, peer: MemberId) -> Option<PromiseAge> {
+        let signing_key = self.rosters.current().roster().get_active(peer)?.keys.signing;
+        self.acceptor.get_promise_age(self.now.monotonic, peer, signing_key)
+    }
+
+    /// `peer` has measured the age after `probed_at`.
+    pub(super) fn handle_promise_age(&mut self, peer: MemberId, probed_at: Duration, promise: PromiseAge) {
+        let promised_at = probed_at.saturating_sub(Duration::from_millis(promise.age_millis));
+        let (log, samples) = (self.durability.log(), self.broadcast.samples());
+        self.publisher.handle_promise_time(log, samples, peer, promise.term, promised_at);
     }
 
     /// Checks a signature at the expense of `peer`.

@@ -1,6 +1,7 @@
 //! The promises that this node has given, and the `Accept` requests that it has acknowledged: one of each per member.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +9,7 @@ use super::SignedRequest;
 use crate::durability::{EntryKind, Log};
 use crate::storage::Recovered;
 use crate::types::MemberId;
+use crate::wire::PromiseAge;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promise {
@@ -21,12 +23,15 @@ pub struct Promise {
 
 pub struct Acceptor {
     promises: BTreeMap<MemberId, Promise>,
+    /// Each member's last promised term, and the monotonic time of its first request to this process.
+    request_times: BTreeMap<MemberId, (u32, Duration)>,
 }
 
 impl Acceptor {
     pub fn new(recovered: &Recovered) -> Self {
         let promises = EntryKind::Promise.decode_entries(recovered);
-        Self { promises: promises.map(|(number, promise)| (MemberId(number as u16), promise)).collect() }
+        let promises = promises.map(|(number, promise)| (MemberId(number as u16), promise)).collect();
+        Self { promises, request_times: BTreeMap::new() }
     }
 
     pub fn iter_promises(&self) -> impl Iterator<Item = (MemberId, &Promise)> {
@@ -62,6 +67,19 @@ impl Acceptor {
             .and_then(|old| if old.promised.request.term < request.term { Some(old.promised) } else { old.previous });
         self.set_promise(log, sender, Promise { signing_key, promised: signed, accepted, previous });
         Ok(())
+    }
+
+    /// Records a request of `sender` whose `term` is promised.
+    pub fn record_request(&mut self, now: Duration, sender: MemberId, term: u32) {
+        if self.request_times.get(&sender).is_none_or(|&(last_term, _)| last_term != term) {
+            self.request_times.insert(sender, (term, now));
+        }
+    }
+
+    pub fn get_promise_age(&self, now: Duration, sender: MemberId, signing_key: [u8; 32]) -> Option<PromiseAge> {
+        let &(term, requested_at) = self.request_times.get(&sender)?;
+        let age_millis = (now - requested_at).as_micros().div_ceil(1000) as u64;
+        self.get_promise(sender, signing_key).map(|_| PromiseAge { term, age_millis })
     }
 
     /// Acknowledges the `Accept` that [`Self::try_promise`] has just promised.

@@ -14,7 +14,7 @@ use crate::config::Window;
 use crate::durability::Log;
 use crate::fence::Proposal;
 use crate::message::Message;
-use crate::types::{MessageId, MessageRef};
+use crate::types::{MessageId, MessageRef, Now};
 
 /// The unstable updates up to one, in descending order.
 struct Suffix {
@@ -57,7 +57,7 @@ impl Publisher {
             let original = fetched.get(&tip.id).cloned().or_else(|| context.log.storage.read_message(tip));
             let tip_micros = original.map(|original| original.header().timestamp_micros());
             self.mark_overtaken_queue(context.log, context.now.unix_micros, tip_micros.unwrap_or(u64::MAX));
-            self.mark_older_queue(context.log, context.now.unix_micros, tip_micros.or(self.other_fence_micros));
+            self.mark_older_queue(context.log, context.now, tip_micros.or(self.other_fence_micros));
             let last_known = self.state.known_through.max(last_update.map(|last| last.slot.seq));
             self.state.restored_through = last_known;
         }
@@ -181,23 +181,24 @@ impl Publisher {
     pub(super) fn mark_overtaken_queue(&mut self, log: &mut Log, now_micros: u64, active_at_micros: u64) {
         let was_in_use = self.state.proposal.is_some() || self.state.known_through.is_some();
         let active_at_micros = if was_in_use { u64::MAX } else { active_at_micros };
-        for number in Vec::from_iter(self.outbox.iter_queued()) {
-            let update = self.outbox.get(number);
+        self.mark_queue(log, |update| {
             let is_clock_behind = update.timestamp_micros().saturating_sub(now_micros) > super::keys::MAX_SKEW_MICROS;
-            let may_be_older = update.timestamp_micros() <= active_at_micros || is_clock_behind;
-            if update.accepted_at.is_none() && !update.is_overtaken && may_be_older {
-                self.outbox.modify(log, number, |update| update.is_overtaken = true);
-            }
-        }
+            update.accepted_at.is_none() && (update.timestamp_micros() <= active_at_micros || is_clock_behind)
+        });
     }
 
     /// Marks the queued updates that are older than the tip of another data directory, as at a cut-off host that a standby has
     /// replaced. A `tip_micros` in the future shows only that one of the two clocks is wrong.
-    fn mark_older_queue(&mut self, log: &mut Log, now_micros: u64, tip_micros: Option<u64>) {
-        let tip_micros = tip_micros.filter(|&micros| micros <= now_micros);
+    fn mark_older_queue(&mut self, log: &mut Log, now: Now, tip_micros: Option<u64>) {
+        let tip_micros = tip_micros.filter(|&micros| micros <= now.unix_micros);
+        self.mark_queue(log, |update| Some(update.get_acceptance_micros(now)) < tip_micros);
+    }
+
+    /// Makes the next fence fail the selected queued updates, unless the history has their keys.
+    pub(super) fn mark_queue(&mut self, log: &mut Log, is_selected: impl Fn(&Update) -> bool) {
         for number in Vec::from_iter(self.outbox.iter_queued()) {
             let update = self.outbox.get(number);
-            if !update.is_overtaken && Some(update.timestamp_micros()) < tip_micros {
+            if !update.is_overtaken && is_selected(update) {
                 self.outbox.modify(log, number, |update| update.is_overtaken = true);
             }
         }

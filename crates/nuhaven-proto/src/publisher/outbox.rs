@@ -15,7 +15,7 @@ use crate::durability::{EntryKind, Log};
 use crate::message::{AttributeValues, Attributes, Header, Message, OutboxId, Priority, RequestDigest};
 use crate::recorded::RecordedUpdates;
 use crate::storage::{Record, Recovered};
-use crate::types::{KeyHash, MessageId, MessageRef, Seq};
+use crate::types::{KeyHash, MessageId, MessageRef, Now, Seq};
 
 /// The number of an update, which ascends in the order of acceptance.
 pub type Number = u64;
@@ -68,11 +68,23 @@ pub struct Update {
     /// On the voting clock. `None` if an earlier process has accepted it.
     #[serde(skip)]
     pub accepted_at: Option<Duration>,
+    /// The same on the monotonic clock.
+    #[serde(skip)]
+    pub accepted_at_monotonic: Option<Duration>,
 }
 
 impl Update {
     pub fn new(body: Body, is_from_client: bool) -> Self {
-        Self { body, failure: None, is_from_client, is_overtaken: false, is_saved: false, batch: 0, accepted_at: None }
+        Self {
+            body,
+            failure: None,
+            is_from_client,
+            is_overtaken: false,
+            is_saved: false,
+            batch: 0,
+            accepted_at: None,
+            accepted_at_monotonic: None,
+        }
     }
 
     pub fn header(&self) -> Option<&Header> {
@@ -102,6 +114,13 @@ impl Update {
     pub fn timestamp_micros(&self) -> u64 {
         let signed = self.header().map(Header::timestamp_micros);
         signed.or(self.request().map(|request| request.timestamp_micros)).unwrap_or(0)
+    }
+
+    /// Returns the time of its acceptance on the wall clock of `now`, which may have been corrected since the timestamp.
+    pub fn get_acceptance_micros(&self, now: Now) -> u64 {
+        let to_micros =
+            |accepted_at| now.unix_micros.saturating_sub(now.monotonic.saturating_sub(accepted_at).as_micros() as u64);
+        self.accepted_at_monotonic.map_or(self.timestamp_micros(), to_micros)
     }
 
     pub fn payload_size(&self) -> usize {

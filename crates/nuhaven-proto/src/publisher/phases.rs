@@ -12,15 +12,15 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::api::PublishError;
+use super::second_host::SecondHost;
 use super::signing::{Continuation, Hold};
 use super::state::choose_term;
 use super::{Context, Publisher};
 use crate::fence::{FenceRequest, FenceStep, PrepareCount, Proposal};
 use crate::message::{Header, Message};
-use crate::sample::Samples;
 use crate::stability::Subject;
 use crate::timeouts::ABANDON_TIMEOUT;
-use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
+use crate::types::{MessageId, MessageRef, Seq, Slot};
 
 /// Without a publish, a node fences after a random part of this time per member. In a cold start, every node then gets 50
 /// requests per second.
@@ -83,7 +83,8 @@ impl Publisher {
         if let Phase::Starting { start_at } = &mut self.phase {
             let max_delay = MAX_START_DELAY.min(START_DELAY_PER_MEMBER * context.limits.member_count as u32);
             let is_due = now >= *start_at.get_or_insert_with(|| now + max_delay.mul_f64(context.rng.random()));
-            if !is_due && !self.is_fence_awaited() {
+            // After an outage, the first replies of the voters show whether a later process has fenced.
+            if !(is_due || self.is_fence_awaited()) || context.is_disconnected || self.is_awaiting_second_host() {
                 return;
             }
             self.start_draining(context);
@@ -203,7 +204,7 @@ impl Publisher {
         let prepare = request.sign(roster.federation, &self.key);
         (self.known_term, self.state.prepare) = (term, Some(prepare));
         self.own_terms.push(term);
-        self.superseding_voters.clear();
+        self.second_host = SecondHost::default();
         let batch = self.write_state(context.log);
         self.fence_steps.push(FenceStep::Send(prepare, batch));
         self.query_deliveries(context);
@@ -248,35 +249,7 @@ impl Publisher {
         }
     }
 
-    /// Handles the term that `voter` has promised while it hears two processes with this key.
-    ///
-    /// Once a quorum has promised this process's term, only the other members and the liars can state a higher one. More
-    /// higher promises than that show a later process, even if it has published nothing.
-    pub fn handle_promised_term(&mut self, samples: &Samples, voter: MemberId, term: u32) {
-        let is_higher = self.state.prepare.is_some_and(|prepare| term > prepare.request.term);
-        if !is_higher || !matches!(self.phase, Phase::Signing(_) | Phase::Fenced) {
-            return;
-        }
-        self.superseding_voters.insert(voter);
-        self.superseding_voters.retain(|&voter| samples.get_voter(voter).is_some());
-        // `commit_threshold` exceeds that number too, and is the lower one in large samples.
-        let thresholds = samples.current().thresholds;
-        let other_count = usize::from(thresholds.sample_size).saturating_sub(thresholds.get_quorum_size());
-        let required_count =
-            (other_count + usize::from(thresholds.feedback_threshold)).min(thresholds.commit_threshold.into());
-        if !self.is_displaced && self.superseding_voters.len() >= required_count {
-            self.is_displaced = true;
-            self.stop_signing();
-        }
-    }
-
-    /// Returns whether a later process with this key is running. This one must send nothing, or it would take that one's
-    /// sessions.
-    pub fn is_displaced(&self) -> bool {
-        self.is_displaced
-    }
-
-    fn stop_signing(&mut self) {
+    pub(super) fn stop_signing(&mut self) {
         tracing::error!("{}", PublishError::Fenced);
         self.flight.clear();
         self.phase = Phase::Fenced;

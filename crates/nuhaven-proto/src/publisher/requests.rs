@@ -150,7 +150,7 @@ impl Publisher {
             None => Body::Unsigned(request),
         };
         let mut update = Update::new(body, true);
-        update.accepted_at = Some(self.voting_time);
+        (update.accepted_at, update.accepted_at_monotonic) = (Some(self.voting_time), Some(context.now.monotonic));
         let number = self.outbox.insert(context.log, update, Some(&payload));
         // Otherwise the log and the peers are about to get the message.
         if context.is_disconnected || self.outbox.get(number).header().is_none() {

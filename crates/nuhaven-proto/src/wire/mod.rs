@@ -161,6 +161,16 @@ pub struct ProbeReply {
     /// Whether the responder relays nothing.
     pub is_leaf: bool,
     pub evidence_digest: u64,
+    /// The responder's promise to the prober's key, if its process has got that request. Release 0.9.0 states none.
+    #[serde(deserialize_with = "decode_appended_field")]
+    pub promise: Option<PromiseAge>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PromiseAge {
+    pub term: u32,
+    /// The time since the first request for `term`, on the responder's monotonic clock.
+    pub age_millis: u64,
 }
 
 /// Subscribes to a stream, which ends a subscription to the other kind, and asks for a [`MergedFrame`].

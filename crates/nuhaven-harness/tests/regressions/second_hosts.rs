@@ -1,0 +1,86 @@
+//! A host that has not fenced yet, and another data directory with its key.
+
+use nuhaven_harness::scenario::Operation::{Heal, Partition, Restart, Wipe};
+use nuhaven_harness::simulator::{Action, Packet};
+use nuhaven_proto::engine::{FailureCause, PublishError, PublishRequest, UpdateState};
+use nuhaven_proto::types::{Class, MemberId, MessageRef};
+use nuhaven_proto::wire;
+
+use crate::script::{HOUR_MICROS, Run, Script, TOTALITY_MS, check_cases, create_content};
+
+const SENDER: usize = 0;
+
+fn create_queued_request() -> PublishRequest {
+    PublishRequest { may_queue: true, ..create_content("closed", &[]).into() }
+}
+
+/// A cut-off host queues an update, and is suspended while a later one saves the returned update. It then resumes.
+fn resume_after_standby(standby_offset_micros: i64) -> (Run, MessageRef) {
+    let mut run = Script::new(5).start_run();
+    run.run_for(5000);
+    run.apply_operations(&[Partition], &[SENDER]);
+    run.simulation.apply_action(&Action::StartClone { node: SENDER });
+    let queued = run.publish_request(SENDER, create_queued_request()).unwrap();
+    assert_eq!(queued.state, UpdateState::Queued, "precondition: the host has not fenced");
+    run.run_for(5000);
+    run.switch_directory(SENDER);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: standby_offset_micros });
+    run.apply_operations(&[Heal], &[SENDER]);
+    run.run_for(5000);
+    let newer = run.publish_request(SENDER, create_content("open", &[])).unwrap().reference.unwrap();
+    run.run_for(5000);
+    run.resume_other_process(SENDER);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: 0 });
+    (run, newer)
+}
+
+#[test]
+fn update_that_a_cut_off_host_has_queued_does_not_follow_the_newer_one_of_its_standby() {
+    check_cases([0, -HOUR_MICROS, HOUR_MICROS], |standby_offset_micros| {
+        let (mut run, newer) = resume_after_standby(standby_offset_micros);
+        run.run_for(15_000);
+        assert_eq!(run.list_updates(1), [newer]);
+        assert_eq!(run.list_failure_causes(SENDER), [FailureCause::Overtaken]);
+        // The standby is suspended, so this host takes over.
+        let last = run.publish_request(SENDER, create_content("last", &[])).unwrap().reference.unwrap();
+        run.run_for(TOTALITY_MS);
+        assert_eq!(run.list_updates(1), [newer, last]);
+    });
+}
+
+/// The simulator runs one process per member, so the test tells the voters what their transports would notice.
+#[test]
+fn host_that_starts_while_it_is_cut_off_is_fenced_by_a_later_one_that_is_running() {
+    let (mut run, newer) = resume_after_standby(0);
+    run.run_for(3000);
+    for voter in 1..5 {
+        let (sender, receiver) = (MemberId(SENDER as u16), MemberId(voter));
+        let bytes = wire::Packet::SecondSession.encode();
+        run.simulation.inject_packet(Packet { sender, receiver, class: Class::Control, bytes });
+    }
+    run.run_for(15_000);
+    assert_eq!(run.simulation.get_engine(SENDER).get_send_error(), Some(PublishError::Fenced));
+    run.resume_other_process(SENDER);
+    run.run_for(TOTALITY_MS);
+    let last = run.publish_request(SENDER, create_content("last", &[])).unwrap().reference.unwrap();
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_updates(1), [newer, last]);
+    assert_eq!(last.slot.seq.term(), newer.slot.seq.term(), "no voter has promised a later term");
+}
+
+#[test]
+fn update_that_a_replacement_host_has_queued_under_a_slow_clock_is_saved_after_the_correction() {
+    let mut run = Script::new(5).start_run();
+    run.run_for(5000);
+    run.publish_request(SENDER, create_content("open", &[])).unwrap();
+    run.run_for(1000);
+    run.apply_operations(&[Wipe, Partition], &[SENDER]);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: -HOUR_MICROS });
+    run.apply_operations(&[Restart], &[SENDER]);
+    run.run_for(2000);
+    run.publish_request(SENDER, create_queued_request()).unwrap();
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: 0 });
+    run.apply_operations(&[Heal], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!((run.list_failure_causes(SENDER), run.list_updates(1).len()), (vec![], 2));
+}
