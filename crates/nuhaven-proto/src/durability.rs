@@ -69,6 +69,8 @@ pub enum EntryKind {
     UncheckedRevision = 8,
     /// The node's summary of an own CAP revision. Its number is the `origin_seq`.
     Revision = 6,
+    /// Shows that this member has deleted an update, and until when another data directory may have.
+    DeletionHorizon = 7,
 }
 
 impl EntryKind {

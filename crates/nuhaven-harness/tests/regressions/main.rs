@@ -4,6 +4,7 @@
 
 mod backups;
 mod carrier_gaps;
+mod deletions;
 mod disk_loss;
 mod enrolment;
 mod fence_witnesses;

@@ -42,7 +42,7 @@ impl From<&Header> for Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FenceRequest {
     pub term: u32,
-    /// Tells two processes apart that have chosen the same term.
+    /// Tells two processes apart that have chosen the same term. See [`Self::create_nonce`].
     pub nonce: u64,
     pub roster_version: u16,
     /// The wall-clock time of the `Prepare`.
@@ -51,7 +51,20 @@ pub struct FenceRequest {
     pub tip: Option<MessageRef>,
 }
 
+/// Voters of release 0.9.0 store and return only the existing fields. Its random nonces set all these bits by chance in one of
+/// 65,536 fences, which can only refuse a retry.
+const DELETION_NONCE_MASK: u64 = 0xffff;
+
 impl FenceRequest {
+    /// `follows_deletion` says that the sender has deleted an update from its outbox at some earlier time.
+    pub fn create_nonce(random: u64, follows_deletion: bool) -> u64 {
+        if follows_deletion { random | DELETION_NONCE_MASK } else { random & !1 }
+    }
+
+    pub fn follows_deletion(&self) -> bool {
+        self.nonce & DELETION_NONCE_MASK == DELETION_NONCE_MASK
+    }
+
     pub fn sign(self, federation: FederationId, key: &NodeKey) -> SignedRequest {
         let signature = key.sign(&self.compute_digest(federation));
         SignedRequest {

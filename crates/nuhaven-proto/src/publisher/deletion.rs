@@ -2,14 +2,35 @@
 //!
 //! The log keeps a *tombstone* among its saved keys. It is younger than the first attempt, so the key horizon refuses the
 //! retry once the tombstone has expired.
+//!
+//! A disk loss or a restore loses the tombstone. A fence therefore follows each deletion, and it and all later ones state
+//! that. The voters show the last one to the next data directory, which refuses every retry with an unknown key from before it.
+
+use serde::{Deserialize, Serialize};
 
 use super::Publisher;
 use super::api::{Deletion, FailureCause, PublishError, UpdateState};
 use super::outbox::Request;
-use crate::durability::Log;
+use crate::durability::{EntryKind, Log};
+use crate::fence::FenceRequest;
 use crate::message::OutboxId;
 use crate::storage::{Record, SavedKey, derive_content_key};
 use crate::types::{KeyHash, MessageRef};
+
+/// The last fence of another data directory that has deleted updates, or zeros if only this one has.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct DeletionHorizon {
+    term: u32,
+    fence_micros: u64,
+    discovery_micros: u64,
+}
+
+impl DeletionHorizon {
+    /// A fence that is dated after `now_micros` may be far in the future, so the time of its discovery replaces it.
+    pub fn get_micros(self, now_micros: u64) -> u64 {
+        if self.fence_micros <= now_micros { self.fence_micros } else { self.discovery_micros }
+    }
+}
 
 impl Publisher {
     /// Removes a queued or failed update. Returns the batch that makes that durable too.
@@ -31,8 +52,25 @@ impl Publisher {
         let deletion = if was_never_sent { Deletion::NeverSent } else { Deletion::OutcomeUnknown };
         let key_hash = derive_tombstone_key(update.outbox_id(), deletion);
         log.append(Record::SavedKey(SavedKey::from_reference(key_hash, MessageRef::default())));
+        // Release 0.9.0 reads no tombstone, but refuses a request whose key belongs to other content.
+        let marker = SavedKey::from_reference(update.outbox_id().key_hash, MessageRef::default());
+        log.append(Record::SavedKey(SavedKey { is_from_client: false, ..marker }));
+        // One fence covers all updates that have failed before it. A snapshot may hold a queued one after any fence.
+        let fence_micros = self.state.prepare.map(|prepare| prepare.request.timestamp_micros);
+        self.has_unfenced_deletion |= update.failure.is_none() || fence_micros <= Some(update.timestamp_micros());
         self.outbox.remove(log, number);
+        log.set_entry(EntryKind::DeletionHorizon.to_key(0), self.deletion_horizon.get_or_insert_default());
         Some((deletion, log.request_sync()))
+    }
+
+    /// Handles a `request` of another data directory.
+    pub(super) fn raise_deletion_horizon(&mut self, log: &mut Log, now_micros: u64, request: FenceRequest) {
+        if request.follows_deletion() && self.deletion_horizon.is_none_or(|horizon| request.term > horizon.term) {
+            let (term, fence_micros) = (request.term, request.timestamp_micros);
+            let horizon =
+                self.deletion_horizon.insert(DeletionHorizon { term, fence_micros, discovery_micros: now_micros });
+            log.set_entry(EntryKind::DeletionHorizon.to_key(0), horizon);
+        }
     }
 }
 
@@ -47,6 +85,11 @@ pub(super) fn check_tombstone(log: &mut Log, request: &Request) -> Result<(), Pu
     let deletion =
         deletions.find(|&deletion| log.storage.find_saved_key(derive_tombstone_key(outbox_id, deletion)).is_some());
     deletion.map_or(Ok(()), |deletion| Err(PublishError::Deleted(deletion)))
+}
+
+/// Returns whether `key` is the marker of a deletion for release 0.9.0, and no use of the key.
+pub(super) fn is_deletion_marker(key: &SavedKey) -> bool {
+    key.reference == MessageRef::default()
 }
 
 fn derive_tombstone_key(outbox_id: OutboxId, deletion: Deletion) -> KeyHash {

@@ -2,6 +2,7 @@
 
 use super::Publisher;
 use super::api::{PublishError, UpdateState, UpdateStatus};
+use super::deletion::is_deletion_marker;
 use super::outbox::{Body, Number, Request, Update};
 use super::state::SenderState;
 use crate::durability::{EntryKind, Log};
@@ -253,7 +254,9 @@ impl Publisher {
             first_attempt_micros.filter(|micros| micros.saturating_sub(request.timestamp_micros) > MAX_SKEW_MICROS);
         let skewed_horizon_micros = skewed_micros.filter(|_| has_gap).map_or(0, |micros| micros.saturating_add(1));
         let gap_micros = closed_micros.max(state.open_gap.map_or(0, |(_, micros)| micros)).max(skewed_horizon_micros);
-        let horizon_micros = log.storage.get_key_horizon_micros(first_attempt_micros.unwrap_or(0)).max(gap_micros);
+        let deletion_micros = self.deletion_horizon.map_or(0, |horizon| horizon.get_micros(request.timestamp_micros));
+        let expiry_micros = log.storage.get_key_horizon_micros(first_attempt_micros.unwrap_or(0));
+        let horizon_micros = expiry_micros.max(gap_micros).max(deletion_micros);
         match first_attempt_micros {
             Some(micros) if micros < horizon_micros => Err(PublishError::OutcomeUnknown { horizon_micros }),
             _ => Ok(()),
@@ -296,13 +299,17 @@ impl Publisher {
     }
 
     fn find_saved_key(&self, log: &mut Log, key_hash: KeyHash) -> Option<SavedKey> {
-        log.storage.find_saved_key(key_hash).map(|key| add_timestamp(log, key)).or_else(|| {
-            // In log formats 1 and 2, a key lasts as long as its message.
-            let reference = log.storage.find_by_key(self.member_id, key_hash)?;
-            let message =
-                log.storage.predates_saved_keys(reference.slot).then(|| log.storage.read_message(reference))??;
-            Some(SavedKey { timestamp_micros: None, ..create_saved_key(message.header(), true) })
-        })
+        log.storage
+            .find_saved_key(key_hash)
+            .filter(|key| !is_deletion_marker(key))
+            .map(|key| add_timestamp(log, key))
+            .or_else(|| {
+                // In log formats 1 and 2, a key lasts as long as its message.
+                let reference = log.storage.find_by_key(self.member_id, key_hash)?;
+                let message =
+                    log.storage.predates_saved_keys(reference.slot).then(|| log.storage.read_message(reference))??;
+                Some(SavedKey { timestamp_micros: None, ..create_saved_key(message.header(), true) })
+            })
     }
 
     /// Returns the saved key of the update with `outbox_id`.

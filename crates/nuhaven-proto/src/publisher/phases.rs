@@ -115,6 +115,14 @@ impl Publisher {
                 let seq = Seq::new(continuation.roster_version, continuation.term + 1, Seq::MAX_INDEX);
                 self.phase = Phase::Draining { last: Slot { sender: self.member_id, seq } };
             }
+            Phase::Signing(Continuation { last_slot, hold: None, .. })
+                if self.has_unfenced_deletion && is_quorum_voting && !self.is_awaiting_second_host() =>
+            {
+                match last_slot {
+                    Some(last) => self.phase = Phase::Draining { last: last.slot },
+                    None => self.start_fence(context),
+                }
+            }
             _ => {}
         }
         self.check_stall(context);
@@ -199,12 +207,13 @@ impl Publisher {
             return;
         };
         let roster = context.rosters.current().roster();
-        let (nonce, timestamp_micros) = (context.rng.random(), context.now.unix_micros);
+        let nonce = FenceRequest::create_nonce(context.rng.random(), self.deletion_horizon.is_some());
+        let timestamp_micros = context.now.unix_micros;
         let request = FenceRequest { term, nonce, roster_version: roster.version, timestamp_micros, tip: None };
         let prepare = request.sign(roster.federation, &self.key);
         (self.known_term, self.state.prepare) = (term, Some(prepare));
         self.own_terms.push(term);
-        self.second_host = SecondHost::default();
+        (self.second_host, self.has_unfenced_deletion) = (SecondHost::default(), false);
         let batch = self.write_state(context.log);
         self.fence_steps.push(FenceStep::Send(prepare, batch));
         self.query_deliveries(context);
@@ -218,6 +227,7 @@ impl Publisher {
         }
         if request.term > self.restored_term && !self.own_terms.contains(&request.term) {
             self.other_fence_micros = self.other_fence_micros.max(Some(request.timestamp_micros));
+            self.raise_deletion_horizon(context.log, context.now.unix_micros, request);
             self.mark_overtaken_queue(context.log, context.now.unix_micros, request.timestamp_micros);
         }
         self.handle_term(context, request.term, request.tip.map(|_| request.roster_version));

@@ -1,0 +1,83 @@
+//! A deleted update is not sent, even if its sender loses the record of the deletion.
+
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Rollback, Snapshot, Wipe};
+use nuhaven_harness::simulator::Action;
+use nuhaven_proto::engine::{Deletion, FailureCause, PublishError, PublishRequest, UpdateState};
+use nuhaven_proto::message::OutboxId;
+use nuhaven_proto::types::MessageRef;
+
+use crate::script::{HOUR_MICROS, Run, Script, TOTALITY_MS, check_cases, create_content};
+
+const SENDER: usize = 0;
+
+/// Returns a saved update, and a retry of the reply to it that the cut-off sender has queued after its fence.
+fn queue_reply(run: &mut Run) -> (MessageRef, PublishRequest, OutboxId) {
+    run.run_for(TOTALITY_MS);
+    let question = run.publish_request(1, create_content("question", &[])).unwrap().reference.unwrap();
+    run.run_for(1000);
+    // A link to an earlier roster version waits for a query.
+    run.change_roster(SENDER);
+    run.run_for(TOTALITY_MS);
+    run.apply_operations(&[Partition], &[SENDER]);
+    let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros);
+    let request = PublishRequest::from(create_content("closed", &[question]));
+    let queued = run.publish_request(SENDER, request.clone()).unwrap();
+    assert_eq!(queued.state, UpdateState::Queued, "precondition");
+    run.run_for(TOTALITY_MS);
+    (question, PublishRequest { first_attempt_micros, ..request }, queued.outbox_id)
+}
+
+fn delete_update(run: &mut Run, outbox_id: OutboxId) {
+    let (deletion, _) = run.simulation.get_engine(SENDER).delete_update(outbox_id).unwrap();
+    assert_eq!(deletion, Deletion::NeverSent, "precondition");
+    run.apply_operations(&[Heal], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+}
+
+#[test]
+fn retry_of_a_deleted_update_has_an_unknown_outcome_after_a_disk_loss_or_a_restore() {
+    check_cases([Wipe, Rollback], |operation| {
+        let mut run = Script::new(5).start_run();
+        run.run_for(TOTALITY_MS);
+        run.apply_operations(&[Snapshot, Restart], &[SENDER]);
+        let (question, retry, outbox_id) = queue_reply(&mut run);
+        delete_update(&mut run, outbox_id);
+        let newer = run.publish_request(SENDER, create_content("open", &[])).unwrap().reference.unwrap();
+        run.run_for(1000);
+        // The second start reads the horizon from the log, and the third learns it from the fences of the other two.
+        for operation in [operation, Kill, Wipe] {
+            run.apply_operations(&[operation, Restart], &[SENDER]);
+            run.run_for(TOTALITY_MS);
+            let result = run.publish_request(SENDER, retry.clone());
+            assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
+        }
+        assert_eq!(run.list_updates(1), [question, newer]);
+    });
+}
+
+#[test]
+fn snapshot_of_a_running_node_does_not_send_an_update_that_was_deleted_since() {
+    let mut run = Script::new(5).start_run();
+    let (question, _, outbox_id) = queue_reply(&mut run);
+    run.simulation.apply_action(&Action::StartClone { node: SENDER });
+    run.resume_other_process(SENDER);
+    delete_update(&mut run, outbox_id);
+    run.switch_directory(SENDER);
+    run.run_for(2 * TOTALITY_MS);
+    assert_eq!((run.list_updates(1), run.list_failure_causes(SENDER)), (vec![question], vec![FailureCause::Overtaken]));
+}
+
+#[test]
+fn deletion_at_a_lost_host_with_a_fast_clock_refuses_no_later_retry() {
+    let mut run = Script::new(5).start_run();
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: HOUR_MICROS });
+    let (.., outbox_id) = queue_reply(&mut run);
+    delete_update(&mut run, outbox_id);
+    run.apply_operations(&[Wipe], &[SENDER]);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: 0 });
+    run.apply_operations(&[Restart], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros);
+    let retry = PublishRequest { first_attempt_micros, ..create_content("closed", &[]).into() };
+    assert_eq!(run.publish_request(SENDER, retry).unwrap().state, UpdateState::Pending);
+}
