@@ -7,7 +7,7 @@ use super::chain::Chain;
 use crate::history::History;
 use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
 use crate::storage::Gap;
-use crate::timeouts::GAP_DEADLINE;
+use crate::timeouts::{GAP_DEADLINE, REACHABILITY_TIMEOUT};
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
 
 /// What the log shows about one original.
@@ -96,14 +96,17 @@ impl Broadcast {
         iter_citations(header).map(|cited| cited.slot).find(|&slot| self.is_awaited(slot))
     }
 
-    /// Skips the `prior` for which the decided head in `slot` has waited for [`GAP_DEADLINE`], if its voters may have taken
+    /// Skips the `prior` for which the decided head in `slot` has waited, if its voters may have taken
     /// it for skipped by a gap over carriers. An honest sender's `prev` holds its `prior`, so this one is invented.
     pub fn skip_invented_prior(&mut self, slot: Slot) -> Option<Gap> {
-        let chain = self.get_chain(slot).filter(|chain| self.now >= chain.awaited_since + GAP_DEADLINE)?;
+        let chain = self.get_chain(slot)?;
         let header = &chain.find_complete_head()?.details.as_ref()?.header;
         let prior = header.prior().map(|prior| prior.slot).filter(|&prior| self.is_awaited(prior))?;
         let mut later_chains = self.frontier.get_chains(slot.sender).iter().filter(|chain| chain.last.chain() > prior);
-        if header.prev().is_some_and(|prev| !self.frontier.contains(prev.slot))
+        // Others deliver the head without a wait, so only a `prior` with an honest vote may use up the time limit of totality.
+        let timeout = if prior.index() < self.get_ends(prior).voted { GAP_DEADLINE } else { REACHABILITY_TIMEOUT };
+        if self.now < chain.awaited_since + timeout
+            || header.prev().is_some_and(|prev| !self.frontier.contains(prev.slot))
             || !later_chains.any(|chain| chain.last.seq.is_carrier())
         {
             return None;
