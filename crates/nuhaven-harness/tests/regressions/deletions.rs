@@ -1,5 +1,7 @@
 //! A deleted update is not sent, even if its sender loses the record of the deletion.
 
+use std::collections::BTreeSet;
+
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Rollback, Snapshot, Wipe};
 use nuhaven_harness::simulator::Action;
 use nuhaven_proto::engine::{Deletion, FailureCause, PublishError, PublishRequest, UpdateState};
@@ -80,4 +82,21 @@ fn deletion_at_a_lost_host_with_a_fast_clock_refuses_no_later_retry() {
     let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros);
     let retry = PublishRequest { first_attempt_micros, ..create_content("closed", &[]).into() };
     assert_eq!(run.publish_request(SENDER, retry).unwrap().state, UpdateState::Pending);
+}
+
+#[test]
+fn repeated_deletions_do_not_use_up_the_incarnations_of_their_sender() {
+    let mut run = Script::new(5).start_run();
+    run.run_for(TOTALITY_MS);
+    let mut terms = BTreeSet::new();
+    for index in 0..20 {
+        let request = PublishRequest::from(create_content(&format!("deleted {index}"), &[]));
+        let request = PublishRequest { stated_hash: Some([0; 32]), has_tentative_attributes: true, ..request };
+        let queued = run.publish_request(SENDER, request).unwrap();
+        run.simulation.get_engine(SENDER).delete_update(queued.outbox_id).unwrap();
+        run.run_for(2000);
+        let status = run.publish_request(SENDER, create_content(&format!("kept {index}"), &[])).unwrap();
+        terms.insert(status.reference.unwrap().slot.seq.term());
+    }
+    assert_eq!(terms.len(), 1);
 }

@@ -6,6 +6,7 @@ use super::chain::Chain;
 use super::{Broadcast, EvidenceSet};
 use crate::config::{EchoWindows, MAX_VERSIONS_WITH_FULL_WINDOWS, Window};
 use crate::flow::Rate;
+use crate::frontier::Frontier;
 use crate::history::History;
 use crate::message::Header;
 use crate::roster::Roster;
@@ -188,9 +189,13 @@ impl Broadcast {
     }
 
     fn drain_incarnation_bucket(&mut self, sender: MemberId) -> f64 {
-        let divisor = 1.0 + (self.frontier.get_chains(sender).len() as f64 / INCARNATION_COUNT_SCALE).powi(2);
-        self.incarnation_buckets[sender].drain(self.now, INCARNATION_RATE.per_second / divisor)
+        self.incarnation_buckets[sender].drain(self.now, compute_incarnation_rate(&self.frontier, sender))
     }
+}
+
+/// Returns how many incarnations per second `sender` regains.
+pub fn compute_incarnation_rate(frontier: &Frontier, sender: MemberId) -> f64 {
+    INCARNATION_RATE.per_second / (1.0 + (frontier.get_chains(sender).len() as f64 / INCARNATION_COUNT_SCALE).powi(2))
 }
 
 pub(super) fn is_restart(header: &Header) -> bool {

@@ -49,7 +49,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use admission::Admission;
+pub use admission::{Admission, compute_incarnation_rate};
 use backlog_size::BacklogSize;
 use carriers::CarrierIndex;
 pub use chain::Ends;

@@ -6,11 +6,14 @@
 //! A disk loss or a restore loses the tombstone. A fence therefore follows each deletion, and it and all later ones state
 //! that. The voters show the last one to the next data directory, which refuses every retry with an unknown key from before it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use super::Publisher;
 use super::api::{Deletion, FailureCause, PublishError, UpdateState};
 use super::outbox::Request;
+use super::{Context, Publisher};
+use crate::broadcast::compute_incarnation_rate;
 use crate::durability::{EntryKind, Log};
 use crate::fence::FenceRequest;
 use crate::message::OutboxId;
@@ -61,6 +64,17 @@ impl Publisher {
         self.outbox.remove(log, number);
         log.set_entry(EntryKind::DeletionHorizon.to_key(0), self.deletion_horizon.get_or_insert_default());
         Some((deletion, log.request_sync()))
+    }
+
+    /// While this holds, no original is signed, so the voters know of a deletion before any newer update.
+    pub(super) fn is_deletion_fence_due(&self, context: &Context<'_>) -> bool {
+        self.has_unfenced_deletion && context.now.monotonic >= self.deletion_fence_time
+    }
+
+    /// Each fence costs an incarnation. Deletions use at most half of those that the sender regains, or they could block it.
+    pub(super) fn delay_next_deletion_fence(&mut self, context: &Context<'_>) {
+        let interval = Duration::from_secs_f64(2.0 / compute_incarnation_rate(context.frontier, self.member_id));
+        self.deletion_fence_time = context.now.monotonic + interval;
     }
 
     /// Handles a `request` of another data directory.

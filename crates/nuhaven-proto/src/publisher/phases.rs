@@ -116,8 +116,9 @@ impl Publisher {
                 self.phase = Phase::Draining { last: Slot { sender: self.member_id, seq } };
             }
             Phase::Signing(Continuation { last_slot, hold: None, .. })
-                if self.has_unfenced_deletion && is_quorum_voting && !self.is_awaiting_second_host() =>
+                if self.is_deletion_fence_due(context) && is_quorum_voting && !self.is_awaiting_second_host() =>
             {
+                self.delay_next_deletion_fence(context);
                 match last_slot {
                     Some(last) => self.phase = Phase::Draining { last: last.slot },
                     None => self.start_fence(context),

@@ -69,7 +69,7 @@ impl Publisher {
     /// Returns whether the next slot is an original. Behind a lost message, an update stays unsigned, so that it need not fail.
     pub(super) fn can_sign(&self, context: &Context<'_>) -> bool {
         self.stall.lost.is_none()
-            && !self.has_unfenced_deletion
+            && !self.is_deletion_fence_due(context)
             && self
                 .get_continuation(context)
                 .filter(|open| open.last_slot.is_some() || !self.is_base_lost())
