@@ -1,21 +1,33 @@
-# O10: a cut-off host sent its queued update after a newer one of its standby
+# O10: a cut-off host fenced its standby, and sent an older update after a newer one
 
 **Found by** a tester of 67b73a1f (model-labelled), on real processes.
 
 **Symptom.** A host restarted while its uplink was down, and queued "closed". A standby with the same key then saved "open". When the uplink returned, the first host fenced the standby and sent "closed", which replaced "open" at all nodes.
 
-**Cause.** A fence failed only the queued updates of an earlier process, on the assumption that this process had started after the other directory's last activity.
+**Cause.** A process that had not fenced took itself for the latest one, and its queued updates for the newest.
 
-**Fix.** If the tip of the fence is from another data directory, every queued update with an earlier timestamp fails with `outcome_unknown`. A pruned tip counts with the time of that directory's fence.
-A tip in the future of this node's clock fails nothing, or a replacement host that boots with an old clock would fail all that it has queued.
+**Fix.** The voters order the two hosts, on monotonic clocks.
 
-**Not changed.** The host that completes its fence later publishes, here the one that started earlier. It could yield to a fence that is dated after its own start, but then a lone replacement host with a slow clock would fence itself.
+1. A probe reply has the term that the voter has promised to the prober's key, and the age of that request.
+2. If `feedback_threshold` voters got a higher term after this process started, its queued updates fail with `outcome_unknown`, and it sends no new `Prepare` for 5 s. That includes a host that was cut off during its first fence.
+3. If the voters hear both hosts in that time, it is `fenced` as in [O6](bug-O6-earlier-host-is-not-fenced.md). Otherwise the standby has stopped, and it takes over.
 
-**Test.** `update_that_a_cut_off_host_has_queued_does_not_follow_the_newer_one_of_its_standby`.
+Independently, a queued update fails if it is dated before the tip of another data directory. That covers a cut-off host that started after the other one's fence.
 
-**What remains.** Only the two clocks order the two updates, since no message has passed between the hosts. A skew above the time between them hides the case.
+| Other option | Why not |
+|---|---|
+| Yield to a fence that is dated after the own start | A lone replacement host with a slow clock would fence itself. |
+| Yield without hearing the other host | A `Prepare` of a lost host that is still in flight would fence its replacement. |
+| Put the age into the replies to the `Prepare` | The promises to that `Prepare` already displace the later host. |
+| Report the age of the last delivery too | A lost host's update can be delivered long after its replacement has queued a newer one. |
 
-## A deletion that is lost with its disk
+**Tests.** `regressions/second_hosts.rs`.
 
-The same tester showed that a retry sends a deleted update after a disk loss, a restore of an older backup, or a rollback to 0.9.0. No member has ever seen the update or its [tombstone](bug-O1-retry-sends-deleted-update.md).
-The node thus cannot tell that retry from one of a request that was lost with the disk, which it must publish. Refusing every retry that is older than a saved update would fail the lost requests of each client that has several in flight.
+**Cost.** About 9 bytes per probe reply. Voters of release 0.9.0 report no age.
+
+**What remains.** If the cut-off host started after the other one's fence, only the two wall clocks order their updates, since no message has passed between the hosts.
+
+## U2: a corrected clock failed a queued update
+
+A tester of b3e5b6e0 (model-labelled) showed that the comparison with the tip failed the update of a lone replacement host whose slow clock was corrected before its fence.
+An update that this process has accepted is now dated by the present wall clock less its monotonic age. Test: `update_that_a_replacement_host_has_queued_under_a_slow_clock_is_saved_after_the_correction`.

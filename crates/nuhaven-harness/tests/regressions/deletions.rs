@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Rollback, Snapshot, Wipe};
 use nuhaven_harness::simulator::Action;
-use nuhaven_proto::engine::{Deletion, FailureCause, PublishError, PublishRequest, UpdateState};
+use nuhaven_proto::engine::{Deletion, FailureCause, Link, PublishError, PublishRequest, UpdateState};
 use nuhaven_proto::message::OutboxId;
-use nuhaven_proto::types::MessageRef;
+use nuhaven_proto::types::{MessageId, MessageRef};
 
 use crate::script::{HOUR_MICROS, Run, Script, TOTALITY_MS, check_cases, create_content};
 
@@ -29,6 +29,11 @@ fn queue_reply(run: &mut Run) -> (MessageRef, PublishRequest, OutboxId) {
     (question, PublishRequest { first_attempt_micros, ..request }, queued.outbox_id)
 }
 
+/// Returns a request that stays queued, because nothing settles its attributes.
+fn create_held_request(text: &str) -> PublishRequest {
+    PublishRequest { stated_hash: Some([0; 32]), has_tentative_attributes: true, ..create_content(text, &[]).into() }
+}
+
 fn delete_update(run: &mut Run, outbox_id: OutboxId) {
     let (deletion, _) = run.simulation.get_engine(SENDER).delete_update(outbox_id).unwrap();
     assert_eq!(deletion, Deletion::NeverSent, "precondition");
@@ -46,8 +51,8 @@ fn retry_of_a_deleted_update_has_an_unknown_outcome_after_a_disk_loss_or_a_resto
         delete_update(&mut run, outbox_id);
         let newer = run.publish_request(SENDER, create_content("open", &[])).unwrap().reference.unwrap();
         run.run_for(1000);
-        // The second start reads the horizon from the log, and the third learns it from the fences of the other two.
-        for operation in [operation, Kill, Wipe] {
+        // A start after `Kill` reads the horizon from the log, and one after `Wipe` learns it from the last fence.
+        for operation in [operation, Wipe, Kill, Wipe] {
             run.apply_operations(&[operation, Restart], &[SENDER]);
             run.run_for(TOTALITY_MS);
             let result = run.publish_request(SENDER, retry.clone());
@@ -85,14 +90,52 @@ fn deletion_at_a_lost_host_with_a_fast_clock_refuses_no_later_retry() {
 }
 
 #[test]
+fn deletion_between_two_limited_fences_survives_a_disk_loss() {
+    let mut run = Script::new(5).start_run();
+    run.run_for(TOTALITY_MS);
+    let retries = ["first", "second"].map(|text| {
+        let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros);
+        let request = create_held_request(text);
+        let queued = run.publish_request(SENDER, request.clone()).unwrap();
+        delete_update(&mut run, queued.outbox_id);
+        PublishRequest { first_attempt_micros, ..request }
+    });
+    run.publish_request(SENDER, create_content("open", &[])).unwrap();
+    run.run_for(1000);
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    for retry in retries {
+        let result = run.publish_request(SENDER, retry);
+        assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
+    }
+}
+
+#[test]
+fn deletion_of_an_update_that_has_failed_before_the_last_fence_survives_a_disk_loss() {
+    let mut run = Script::new(5).start_run();
+    let first_attempt_micros = Some(run.simulation.get_node_time(SENDER).unix_micros);
+    let links = vec![Link { id: MessageId([7; _]), update: None }];
+    let request = PublishRequest { links, may_queue: true, ..create_content("closed", &[]).into() };
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    let queued = run.publish_request(SENDER, request.clone()).unwrap();
+    run.run_for(2 * TOTALITY_MS);
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_failure_causes(SENDER).len(), 1, "precondition");
+    delete_update(&mut run, queued.outbox_id);
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    let result = run.publish_request(SENDER, PublishRequest { first_attempt_micros, ..request });
+    assert!(matches!(result, Err(PublishError::OutcomeUnknown { .. })), "result {result:?}");
+}
+
+#[test]
 fn repeated_deletions_do_not_use_up_the_incarnations_of_their_sender() {
     let mut run = Script::new(5).start_run();
     run.run_for(TOTALITY_MS);
     let mut terms = BTreeSet::new();
     for index in 0..20 {
-        let request = PublishRequest::from(create_content(&format!("deleted {index}"), &[]));
-        let request = PublishRequest { stated_hash: Some([0; 32]), has_tentative_attributes: true, ..request };
-        let queued = run.publish_request(SENDER, request).unwrap();
+        let queued = run.publish_request(SENDER, create_held_request(&format!("deleted {index}"))).unwrap();
         run.simulation.get_engine(SENDER).delete_update(queued.outbox_id).unwrap();
         run.run_for(2000);
         let status = run.publish_request(SENDER, create_content(&format!("kept {index}"), &[])).unwrap();

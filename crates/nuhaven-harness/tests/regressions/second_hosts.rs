@@ -15,15 +15,25 @@ fn create_queued_request() -> PublishRequest {
 }
 
 /// A cut-off host queues an update, and is suspended while a later one saves the returned update. It then resumes.
-fn resume_after_standby(standby_offset_micros: i64) -> (Run, MessageRef) {
+///
+/// If `has_prepared`, it is cut off only after it has sent its `Prepare`, which no voter gets.
+fn resume_after_standby(standby_offset_micros: i64, has_prepared: bool) -> (Run, MessageRef) {
     let mut run = Script::new(5).start_run();
     run.run_for(5000);
-    run.apply_operations(&[Partition], &[SENDER]);
+    if has_prepared {
+        run.drop_packets(&[SENDER], |packet| {
+            packet.class == Class::Control
+                && matches!(wire::Packet::decode(&packet.bytes), Some(wire::Packet::Fence(_)))
+        });
+    } else {
+        run.apply_operations(&[Partition], &[SENDER]);
+    }
     run.simulation.apply_action(&Action::StartClone { node: SENDER });
     let queued = run.publish_request(SENDER, create_queued_request()).unwrap();
     assert_eq!(queued.state, UpdateState::Queued, "precondition: the host has not fenced");
     run.run_for(5000);
     run.switch_directory(SENDER);
+    run.simulation.set_packet_filter(None);
     run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: standby_offset_micros });
     run.apply_operations(&[Heal], &[SENDER]);
     run.run_for(5000);
@@ -36,8 +46,9 @@ fn resume_after_standby(standby_offset_micros: i64) -> (Run, MessageRef) {
 
 #[test]
 fn update_that_a_cut_off_host_has_queued_does_not_follow_the_newer_one_of_its_standby() {
-    check_cases([0, -HOUR_MICROS, HOUR_MICROS], |standby_offset_micros| {
-        let (mut run, newer) = resume_after_standby(standby_offset_micros);
+    let cases = [(0, false), (-HOUR_MICROS, false), (HOUR_MICROS, false), (HOUR_MICROS, true)];
+    check_cases(cases, |(standby_offset_micros, has_prepared)| {
+        let (mut run, newer) = resume_after_standby(standby_offset_micros, has_prepared);
         run.run_for(15_000);
         assert_eq!(run.list_updates(1), [newer]);
         assert_eq!(run.list_failure_causes(SENDER), [FailureCause::Overtaken]);
@@ -51,21 +62,23 @@ fn update_that_a_cut_off_host_has_queued_does_not_follow_the_newer_one_of_its_st
 /// The simulator runs one process per member, so the test tells the voters what their transports would notice.
 #[test]
 fn host_that_starts_while_it_is_cut_off_is_fenced_by_a_later_one_that_is_running() {
-    let (mut run, newer) = resume_after_standby(0);
-    run.run_for(3000);
-    for voter in 1..5 {
-        let (sender, receiver) = (MemberId(SENDER as u16), MemberId(voter));
-        let bytes = wire::Packet::SecondSession.encode();
-        run.simulation.inject_packet(Packet { sender, receiver, class: Class::Control, bytes });
-    }
-    run.run_for(15_000);
-    assert_eq!(run.simulation.get_engine(SENDER).get_send_error(), Some(PublishError::Fenced));
-    run.resume_other_process(SENDER);
-    run.run_for(TOTALITY_MS);
-    let last = run.publish_request(SENDER, create_content("last", &[])).unwrap().reference.unwrap();
-    run.run_for(TOTALITY_MS);
-    assert_eq!(run.list_updates(1), [newer, last]);
-    assert_eq!(last.slot.seq.term(), newer.slot.seq.term(), "no voter has promised a later term");
+    check_cases([false, true], |has_prepared| {
+        let (mut run, newer) = resume_after_standby(HOUR_MICROS * i64::from(has_prepared), has_prepared);
+        run.run_for(3000);
+        for voter in 1..5 {
+            let (sender, receiver) = (MemberId(SENDER as u16), MemberId(voter));
+            let bytes = wire::Packet::SecondSession.encode();
+            run.simulation.inject_packet(Packet { sender, receiver, class: Class::Control, bytes });
+        }
+        run.run_for(15_000);
+        assert_eq!(run.simulation.get_engine(SENDER).get_send_error(), Some(PublishError::Fenced));
+        run.resume_other_process(SENDER);
+        run.run_for(TOTALITY_MS);
+        let last = run.publish_request(SENDER, create_content("last", &[])).unwrap().reference.unwrap();
+        run.run_for(TOTALITY_MS);
+        assert_eq!(run.list_updates(1), [newer, last]);
+        assert_eq!(last.slot.seq.term(), newer.slot.seq.term(), "no voter has promised a later term");
+    });
 }
 
 #[test]

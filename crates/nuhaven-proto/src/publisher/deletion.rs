@@ -25,13 +25,15 @@ use crate::types::{KeyHash, MessageRef};
 pub(super) struct DeletionHorizon {
     term: u32,
     fence_micros: u64,
+    /// Until then, that directory may have deleted further updates without a fence.
+    end_micros: u64,
     discovery_micros: u64,
 }
 
 impl DeletionHorizon {
     /// A fence that is dated after `now_micros` may be far in the future, so the time of its discovery replaces it.
     pub fn get_micros(self, now_micros: u64) -> u64 {
-        if self.fence_micros <= now_micros { self.fence_micros } else { self.discovery_micros }
+        if self.fence_micros <= now_micros { self.end_micros.min(now_micros) } else { self.discovery_micros }
     }
 }
 
@@ -59,7 +61,8 @@ impl Publisher {
         let marker = SavedKey::from_reference(update.outbox_id().key_hash, MessageRef::default());
         log.append(Record::SavedKey(SavedKey { is_from_client: false, ..marker }));
         // One fence covers all updates that have failed before it. A snapshot may hold a queued one after any fence.
-        let fence_micros = self.state.prepare.map(|prepare| prepare.request.timestamp_micros);
+        let fence = self.state.prepare.map(|prepare| prepare.request).filter(FenceRequest::follows_deletion);
+        let fence_micros = fence.map(|fence| fence.timestamp_micros);
         self.has_unfenced_deletion |= update.failure.is_none() || fence_micros <= Some(update.timestamp_micros());
         self.outbox.remove(log, number);
         log.set_entry(EntryKind::DeletionHorizon.to_key(0), self.deletion_horizon.get_or_insert_default());
@@ -72,18 +75,21 @@ impl Publisher {
     }
 
     /// Each fence costs an incarnation. Deletions use at most half of those that the sender regains, or they could block it.
-    pub(super) fn delay_next_deletion_fence(&mut self, context: &Context<'_>) {
-        let interval = Duration::from_secs_f64(2.0 / compute_incarnation_rate(context.frontier, self.member_id));
-        self.deletion_fence_time = context.now.monotonic + interval;
+    pub(super) fn compute_deletion_fence_interval(&self, context: &Context<'_>) -> Duration {
+        Duration::from_secs_f64(2.0 / compute_incarnation_rate(context.frontier, self.member_id))
     }
 
     /// Handles a `request` of another data directory.
-    pub(super) fn raise_deletion_horizon(&mut self, log: &mut Log, now_micros: u64, request: FenceRequest) {
+    pub(super) fn raise_deletion_horizon(&mut self, context: &mut Context<'_>, request: FenceRequest) {
         if request.follows_deletion() && self.deletion_horizon.is_none_or(|horizon| request.term > horizon.term) {
-            let (term, fence_micros) = (request.term, request.timestamp_micros);
-            let horizon =
-                self.deletion_horizon.insert(DeletionHorizon { term, fence_micros, discovery_micros: now_micros });
-            log.set_entry(EntryKind::DeletionHorizon.to_key(0), horizon);
+            // A voter keeps only the last two requests, so the fence of this directory must state the deletion too.
+            self.has_unfenced_deletion |= self.deletion_horizon.is_none();
+            let (fence_micros, discovery_micros) = (request.timestamp_micros, context.now.unix_micros);
+            let interval_micros = self.compute_deletion_fence_interval(context).as_micros() as u64;
+            let max_micros = if fence_micros <= discovery_micros { discovery_micros } else { u64::MAX };
+            let end_micros = fence_micros.saturating_add(interval_micros).min(max_micros);
+            let horizon = DeletionHorizon { term: request.term, fence_micros, end_micros, discovery_micros };
+            context.log.set_entry(EntryKind::DeletionHorizon.to_key(0), self.deletion_horizon.insert(horizon));
         }
     }
 }

@@ -118,7 +118,7 @@ impl Publisher {
             Phase::Signing(Continuation { last_slot, hold: None, .. })
                 if self.is_deletion_fence_due(context) && is_quorum_voting && !self.is_awaiting_second_host() =>
             {
-                self.delay_next_deletion_fence(context);
+                self.deletion_fence_time = now + self.compute_deletion_fence_interval(context);
                 match last_slot {
                     Some(last) => self.phase = Phase::Draining { last: last.slot },
                     None => self.start_fence(context),
@@ -228,7 +228,7 @@ impl Publisher {
         }
         if request.term > self.restored_term && !self.own_terms.contains(&request.term) {
             self.other_fence_micros = self.other_fence_micros.max(Some(request.timestamp_micros));
-            self.raise_deletion_horizon(context.log, context.now.unix_micros, request);
+            self.raise_deletion_horizon(context, request);
             self.mark_overtaken_queue(context.log, context.now.unix_micros, request.timestamp_micros);
         }
         self.handle_term(context, request.term, request.tip.map(|_| request.roster_version));
@@ -251,6 +251,9 @@ impl Publisher {
     fn handle_term(&mut self, context: &mut Context<'_>, term: u32, proposal_version: Option<u16>) {
         self.known_term = self.known_term.max(term);
         let Some(own) = self.state.prepare.map(|prepare| prepare.request) else { return };
+        if term > own.term && (context.is_disconnected || !context.may_sign) {
+            self.defer_first_fence();
+        }
         match self.phase {
             Phase::Preparing { .. } | Phase::Accepting if term >= own.term => self.start_fence(context),
             // A quorum has promised this process's term, so no earlier process can have completed a fence above it.

@@ -41,6 +41,16 @@ impl Publisher {
             tracing::warn!(term, "another process with this member's key has fenced since the start of this one");
             self.second_host.detected_at = Some(self.voting_time);
             self.mark_whole_queue(log);
+            self.defer_first_fence();
+        }
+    }
+
+    /// Returns to [`Phase::Starting`] unless a `Prepare` of this process has ended, so that the voters' reports can show a
+    /// later process before this one chooses a higher term.
+    pub(super) fn defer_first_fence(&mut self) {
+        if self.tip.is_none() && matches!(self.phase, Phase::Draining { .. } | Phase::Preparing { .. }) {
+            self.flight.clear();
+            self.phase = Phase::Starting { start_at: Some(Duration::ZERO) };
         }
     }
 
