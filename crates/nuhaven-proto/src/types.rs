@@ -149,11 +149,27 @@ pub struct MessageRef {
     pub id: MessageId,
 }
 
-/// Hash of a publisher's idempotency key. A message published without a key gets a random value.
+/// Hash of a publisher's idempotency key. A message published without a key gets a generated one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyHash(pub [u8; 16]);
 
 impl KeyHash {
+    /// One hash of a client's key in 2^40 has this prefix too, which only lets that key expire earlier.
+    const GENERATED_PREFIX: [u8; 5] = *b"nokey";
+
+    /// Returns the key of an update without an idempotency key. Only its outbox id refers to it.
+    pub fn from_random_bytes(bytes: [u8; 11]) -> Self {
+        let mut key = Self::default();
+        let (prefix, suffix) = key.0.split_at_mut(Self::GENERATED_PREFIX.len());
+        prefix.copy_from_slice(&Self::GENERATED_PREFIX);
+        suffix.copy_from_slice(&bytes);
+        key
+    }
+
+    pub fn is_generated(self) -> bool {
+        self.0.starts_with(&Self::GENERATED_PREFIX)
+    }
+
     pub fn from_key(idempotency_key: &[u8]) -> Self {
         let hash = blake3::derive_key("nuhaven 1 idempotency key", idempotency_key);
         Self(std::array::from_fn(|index| hash[index]))

@@ -197,7 +197,8 @@ fn accept_cancellation(
     Cancellation { attributes, link }: Cancellation,
     revision_link: Option<Link>,
 ) -> Result<UpdateStatus, PublishError> {
-    let (key_hash, links) = (KeyHash(rand::random()), revision_link.into_iter().chain(link).collect());
+    let (key_hash, links) =
+        (KeyHash::from_random_bytes(rand::random()), revision_link.into_iter().chain(link).collect());
     let request = PublishRequest { key_hash, links, attributes, may_queue: true, ..PublishRequest::default() };
     accept_update(own, engine, now, Plan { request, warnings: Vec::new() }, &None, None)
 }

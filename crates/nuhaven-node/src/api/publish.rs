@@ -128,7 +128,8 @@ impl UpdateInput {
             return Err(create_parameter_error("first_attempt needs the Idempotency-Key of that attempt"));
         }
         check_payload_encoding(parameters.payload_encoding(), &payload).await?;
-        let key_hash = key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key));
+        let key_hash = key
+            .map_or_else(|| KeyHash::from_random_bytes(rand::random()), |key| caller.token.hash_idempotency_key(key));
         let mut parsed = ParsedPayload::default();
         if should_derive {
             let encoding = parameters.payload_encoding();

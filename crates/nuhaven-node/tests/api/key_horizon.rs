@@ -54,8 +54,7 @@ fn hub_publishes_beyond_the_key_share_without_a_refusal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue O3")]
-fn known_issue_o3_updates_without_a_key_displace_the_keys_of_others() {
+fn updates_without_a_key_displace_no_key_of_a_client() {
     let network = Network::start(2, |node| {
         node.config.retention.max_size_mib = 1;
         node.quota.messages_per_second = 10_000;
@@ -67,7 +66,7 @@ fn known_issue_o3_updates_without_a_key_displace_the_keys_of_others() {
             node.post("/v1/batches?timeout_ms=50000").body("{\"payload\": \"\"}\n".repeat(500)).expect_status(200);
         assert_eq!(response.text().unwrap().lines().count(), 500);
     }
-    assert_eq!(publish_text(node, "closed").id, first.id, "known issue O3");
+    assert_eq!(publish_text(node, "closed").id, first.id);
 }
 
 #[test]

@@ -12,13 +12,16 @@ use crate::writer::Operation;
 
 /// A longer interval between maintenance passes is a suspension of the process, or a step of the monotonic clock.
 const MAX_STEP: Duration = Duration::from_mins(1);
-/// An idle store writes its clock this many times per `max_age`. A restart loses the time since the last write.
+/// An idle store writes its clock at doubling intervals, and at least this many times per `max_age`. A restart loses the
+/// time since the last write, which moves the key horizon of a gap as a corrected clock does.
 const WRITES_PER_MAX_AGE: u32 = 1024;
 const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Clock {
     /// The last durable reading.
     pub written_micros: u64,
+    /// The last reading that was written together with other records, or else that of the start.
+    pub active_micros: u64,
     /// Whether a reading of the wall clock is not durable yet.
     pub has_unwritten_reading: bool,
     /// The monotonic time of the last [`Flusher::advance_clock`].
@@ -28,7 +31,7 @@ pub struct Clock {
 impl Clock {
     /// Returns a record of the clock if it has been read. The caller must write it.
     pub fn take_unwritten(&mut self, state: &State) -> Option<LogRecord> {
-        self.written_micros = state.log.clock_micros;
+        (self.written_micros, self.active_micros) = (state.log.clock_micros, state.log.clock_micros);
         std::mem::take(&mut self.has_unwritten_reading)
             .then_some(LogRecord::Clock(self.written_micros, state.log.wall_clock))
     }
@@ -55,14 +58,18 @@ impl Flusher {
         let micros = state.log.clock_micros;
         let has_entries = !state.positions().is_empty();
         drop(state);
-        let write_interval = MIN_WRITE_INTERVAL.max(self.config.max_age / WRITES_PER_MAX_AGE);
+        let idle_time = Duration::from_micros(self.clock.written_micros - self.clock.active_micros);
+        let write_interval = MIN_WRITE_INTERVAL.max(idle_time.min(self.config.max_age / WRITES_PER_MAX_AGE));
         let is_due = has_entries && Duration::from_micros(micros - self.clock.written_micros) > write_interval;
         if is_due { self.write_clock() } else { Ok(()) }
     }
 
     pub(super) fn write_clock(&mut self) -> Result<(), StoreError> {
         self.clock.has_unwritten_reading = true;
+        let active_micros = self.clock.active_micros;
         let record = self.clock.take_unwritten(&self.shared.state.read());
-        self.sync_operations(Vec::from_iter(record.map(Operation::Record)))
+        self.sync_operations(Vec::from_iter(record.map(Operation::Record)))?;
+        self.clock.active_micros = active_micros;
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Writes, merges and expires the files of [`crate::key_file`].
 
-use super::Flusher;
 use super::retention::SEGMENTS_PER_MAX_AGE;
+use super::{Flusher, Step};
 use crate::file_system::sectors::remove_block_file;
 use crate::index::word_filter::WordFilter;
 use crate::key_file::{ENTRIES_PER_BLOCK, KeyEntry, KeyFile, KeyFileWriter};
@@ -12,18 +12,22 @@ use crate::writer::Operation;
 use crate::{FileId, StoreError};
 
 /// A step writes about 3 MB.
-const MERGE_STEP_ENTRY_COUNT: usize = 16_384;
+pub(super) const MERGE_STEP_ENTRY_COUNT: usize = 16_384;
 
 /// Key files may take this many eighths of `max_bytes`.
 const KEY_SHARE_EIGHTHS: u64 = 3;
 /// A merged file takes at most the keys' share divided by this, which bounds what one early expiry removes.
-const FILES_PER_SHARE: u64 = 4;
+pub(super) const FILES_PER_SHARE: u64 = 4;
 
-/// Merges two adjacent files in bounded steps.
+/// Merges two adjacent files, or rewrites one, in bounded steps.
 pub struct KeyMerge {
-    inputs: [MergeInput; 2],
+    /// The older one first.
+    inputs: Vec<MergeInput>,
     output_file: FileId,
     output: KeyFileWriter,
+    /// Older keys are omitted.
+    first_micros: u64,
+    keeps_generated: bool,
 }
 
 struct MergeInput {
@@ -34,10 +38,9 @@ struct MergeInput {
 }
 
 impl MergeInput {
-    fn peek_entry(&mut self, shared: &Shared, min_micros: u64) -> Result<Option<KeyEntry>, StoreError> {
+    fn peek_entry(&mut self, shared: &Shared) -> Result<Option<KeyEntry>, StoreError> {
         while self.entries.is_empty() && self.next_block < self.file.block_count() {
-            let entries = self.file.read_block(shared, self.next_block)?;
-            self.entries.extend(entries.iter().rev().filter(|entry| entry.saved_at_micros >= min_micros));
+            self.entries.extend(self.file.read_block(shared, self.next_block)?.iter().rev());
             self.next_block += 1;
         }
         Ok(self.entries.last().copied())
@@ -45,17 +48,31 @@ impl MergeInput {
 }
 
 impl KeyMerge {
+    pub(super) fn new(inputs: Vec<KeyFile>, output: KeyFile, keeps_generated: bool) -> Self {
+        Self {
+            first_micros: if output.first_micros > inputs[0].first_micros { output.first_micros } else { 0 },
+            inputs: inputs.into_iter().map(|file| MergeInput { file, next_block: 0, entries: Vec::new() }).collect(),
+            output_file: output.file(),
+            output: KeyFileWriter::new(output),
+            keeps_generated,
+        }
+    }
+
     /// Returns whether the inputs are exhausted.
     fn merge_entries(&mut self, shared: &Shared) -> Result<bool, StoreError> {
-        let min_micros = shared.state.read().get_min_key_micros();
+        let min_micros = shared.state.read().get_min_key_micros().max(self.first_micros);
         for _ in 0..MERGE_STEP_ENTRY_COUNT {
-            let [older, newer] = &mut self.inputs;
-            let heads = [older.peek_entry(shared, min_micros)?, newer.peek_entry(shared, min_micros)?];
-            let sort_keys = heads.map(|head| head.map(|entry| entry.compute_sort_key(shared.salt)));
+            let mut sort_keys = [None; 2];
+            for (input, sort_key) in self.inputs.iter_mut().zip(&mut sort_keys) {
+                *sort_key = input.peek_entry(shared)?.map(|entry| entry.compute_sort_key(shared.salt));
+            }
             let Some(min_key) = sort_keys.into_iter().flatten().min() else { return Ok(true) };
-            let [older, newer] =
-                [0, 1].map(|index| self.inputs[index].entries.pop_if(|_| sort_keys[index] == Some(min_key)));
-            self.output.push_entry(shared, newer.or(older).expect("an input has min_key"));
+            let inputs = self.inputs.iter_mut().zip(sort_keys);
+            let entries = inputs.filter_map(|(input, sort_key)| input.entries.pop_if(|_| sort_key == Some(min_key)));
+            let entry = entries.reduce(|_, newer| newer).expect("an input has min_key");
+            if entry.saved_at_micros >= min_micros && (self.keeps_generated || !entry.key.key_hash.is_generated()) {
+                self.output.push_entry(shared, entry);
+            }
         }
         Ok(false)
     }
@@ -87,36 +104,64 @@ impl Flusher {
         key_bytes.min(self.get_max_key_bytes()) + key_bytes.min(self.get_max_key_bytes() / FILES_PER_SHARE)
     }
 
-    fn get_max_key_bytes(&self) -> u64 {
+    pub(super) fn get_max_key_bytes(&self) -> u64 {
         self.config.max_bytes / 8 * KEY_SHARE_EIGHTHS
     }
 
     /// Returns the oldest file if its keys have expired, or if the files exceed their share and it is not the only one.
     ///
-    /// A file from before a lowered limit can have most of the keys. It stays in the working space until later ones replace it.
-    pub(super) fn find_expired_key_file(&self) -> Option<KeyFile> {
+    /// It stays in the working space while a compaction may make room, and while it has most of the keys, as after a lowered limit.
+    fn find_expired_key_file(&self) -> Option<KeyFile> {
+        let is_compacting = self.find_compaction_step().is_some();
         let state = self.shared.state.read();
         let (oldest, later) = state.log.key_files.split_first()?;
         let (key_bytes, max_bytes) = (state.get_key_bytes(), self.get_max_key_bytes());
-        let is_needed = key_bytes - oldest.size < max_bytes - max_bytes / FILES_PER_SHARE;
+        let is_needed = is_compacting || key_bytes - oldest.size < max_bytes - max_bytes / FILES_PER_SHARE;
         let is_share_full =
             !later.is_empty() && key_bytes > max_bytes + if is_needed { self.config.working_bytes } else { 0 };
         (is_share_full || oldest.last_micros < state.get_min_key_micros()).then(|| oldest.clone())
     }
 
-    pub(super) fn delete_expired_key_files(&mut self) -> Result<(), StoreError> {
-        while let Some(expired) = self.find_expired_key_file() {
-            if let Some(merge) = self.key_merge.take_if(|merge| merge.inputs[0].file == expired) {
-                self.shared.file_system.remove_file(merge.output_file)?;
+    pub(super) fn are_key_files_over_limit(&self) -> bool {
+        self.is_key_share_exceeded() || self.find_expired_key_file().is_some()
+    }
+
+    fn is_key_share_exceeded(&self) -> bool {
+        self.shared.state.read().get_key_bytes() > self.get_max_key_bytes()
+    }
+
+    /// Applies a lowered limit, for which the working space may be too small, before the first write.
+    pub(super) fn shrink_key_files(&mut self) -> Result<(), StoreError> {
+        loop {
+            let is_compacting = self.is_key_share_exceeded() && self.find_compaction_step().is_some();
+            if !(is_compacting && self.try_run_step(Step::KeyMerge, Self::advance_key_merge)?)
+                && !self.try_delete_expired_key_file()?
+            {
+                return Ok(());
             }
-            self.replace_key_files(expired.last_micros + 1, vec![expired], None)?;
         }
+    }
+
+    pub(super) fn delete_expired_key_files(&mut self) -> Result<(), StoreError> {
+        while self.try_delete_expired_key_file()? {}
         Ok(())
     }
 
-    /// Runs one step of a merge.
+    fn try_delete_expired_key_file(&mut self) -> Result<bool, StoreError> {
+        let Some(expired) = self.find_expired_key_file() else { return Ok(false) };
+        if let Some(merge) = self.key_merge.take_if(|merge| merge.inputs[0].file == expired) {
+            self.shared.file_system.remove_file(merge.output_file)?;
+        }
+        self.replace_key_files(expired.last_micros + 1, vec![expired], None).map(|()| true)
+    }
+
+    /// Runs one step of a compaction or a merge.
     pub(super) fn advance_key_merge(&mut self) -> Result<(), StoreError> {
-        let Some(mut merge) = self.key_merge.take().or_else(|| self.select_key_merge()) else { return Ok(()) };
+        let Some(mut merge) =
+            self.key_merge.take().or_else(|| self.advance_key_compaction()).or_else(|| self.select_key_merge())
+        else {
+            return Ok(());
+        };
         let result = merge.merge_entries(&self.shared);
         if result.is_err() {
             // The next attempt may write a shorter file.
@@ -130,8 +175,9 @@ impl Flusher {
         let (output, filter) = merge.output.finish_file(&self.shared)?;
         self.shared.state.write().key_filters.insert(output.file(), filter);
         self.count_written_bytes(output.size);
-        let horizon_micros = self.shared.state.read().get_min_key_micros();
-        self.replace_key_files(horizon_micros, merge.inputs.map(|input| input.file).into(), Some(output))
+        let inputs = Vec::from_iter(merge.inputs.into_iter().map(|input| input.file));
+        let horizon_micros = self.shared.state.read().get_min_key_micros().max(merge.first_micros);
+        self.replace_key_files(horizon_micros, inputs, Some(output))
     }
 
     /// Selects the newest file that is at most twice as large as its successor, which keeps the number of files
@@ -153,9 +199,7 @@ impl Flusher {
             let is_selected = older.entry_count <= 2 * newer.entry_count
                 && KeyFile::estimate_size(output.entry_count) <= max_size
                 && output.last_micros.saturating_sub(output.first_micros) <= max_span;
-            let inputs =
-                [older, newer].map(|file| MergeInput { file: file.clone(), next_block: 0, entries: Vec::new() });
-            is_selected.then(|| KeyMerge { inputs, output_file: output.file(), output: KeyFileWriter::new(output) })
+            is_selected.then(|| KeyMerge::new(files.to_vec(), output, true))
         })
     }
 

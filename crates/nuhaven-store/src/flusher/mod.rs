@@ -4,6 +4,7 @@ mod append;
 mod blob_copies;
 mod clock;
 mod indexing;
+mod key_compaction;
 mod key_files;
 mod key_filters;
 mod recent_entries;
@@ -88,6 +89,7 @@ pub struct Flusher {
     unwritten_epoch_tag: Option<u64>,
     merge: Option<Box<Merge>>,
     key_merge: Option<key_files::KeyMerge>,
+    key_censuses: key_compaction::Censuses,
     filter_build: Option<key_filters::FilterBuild>,
     /// The end position of the log at the last merge step.
     merge_step_position: u64,
@@ -123,7 +125,12 @@ impl Flusher {
             is_starting: true,
             may_pass_as_torn,
             maintained_batch: 0,
-            clock: clock::Clock { written_micros, has_unwritten_reading: false, advanced_at: None },
+            clock: clock::Clock {
+                written_micros,
+                active_micros: written_micros,
+                has_unwritten_reading: false,
+                advanced_at: None,
+            },
             snapshot_writer: None,
             postings_build: None,
             relocation: None,
@@ -134,6 +141,7 @@ impl Flusher {
             config,
             merge: None,
             key_merge: None,
+            key_censuses: Default::default(),
             filter_build: None,
             merge_step_position: 0,
             scrub: scrub::Scrub::default(),

@@ -27,10 +27,10 @@ impl Flusher {
         if self.shared.state.read().reserve_size > self.get_max_reserve_size() {
             self.release_reserve()?;
         }
-        if self.is_over_limit(SyncPlan::default())? || self.find_expired_key_file().is_some() {
+        if self.is_over_limit(SyncPlan::default())? || self.are_key_files_over_limit() {
             self.release_reserve()?;
             self.close_full_segment()?;
-            self.delete_expired_key_files()?;
+            self.shrink_key_files()?;
             let reader = Reader::new(self.shared.clone());
             let current_state = state_rosters.map(|rosters| CurrentState::open(&reader, rosters.clone()));
             self.try_free_space(SyncPlan::default(), u64::MAX)?;

@@ -57,6 +57,18 @@ fn age_accumulates_across_restarts_of_an_idle_store() {
     assert_eq!(entry_counts, [1, 1, 1, 1, 1, 0, 0]);
 }
 
+#[test]
+fn crash_of_an_idle_store_loses_at_most_half_of_its_idle_time() {
+    for idle_minutes in [1, 5, 30] {
+        let disk = MemoryFileSystem::default();
+        let mut store = TestStore::open(&disk, 1);
+        store.deliver_messages(&create_chain(0, 0..1, 10));
+        store.flusher.run_maintenance(store.now).and_then(|()| store.advance_minutes(idle_minutes)).unwrap();
+        let clock_micros = TestStore::open(&disk.take_snapshot(), 2).writer.get_clock_micros();
+        assert!(clock_micros >= idle_minutes * 30_000_000, "idle_minutes {idle_minutes}, clock_micros {clock_micros}");
+    }
+}
+
 fn create_key() -> SavedKey {
     let (key_hash, reference) = (create_key_hash(1), Default::default());
     SavedKey {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nuhaven_proto::storage::{Record, SavedKey, Storage};
-use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
 use nuhaven_store::*;
 
 use crate::support::*;
@@ -258,6 +258,65 @@ fn lowered_limit_keeps_the_newest_keys_whatever_the_size_of_the_old_files() {
         store.advance_minutes(1).unwrap();
     }
     assert_eq!(store.writer.find_saved_key(create_key(0).key_hash), None);
+}
+
+/// The share has room for about 6,000 keys, and the working space for 1,000.
+#[test]
+fn lowered_limit_keeps_the_newest_keys_of_a_file_that_exceeds_the_working_space() {
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::try_open(disk.clone(), Config { segment_size: MAX_BYTES, ..Config::new(1) }).unwrap();
+    for (sender, numbers) in [(0, 0..20_000), (1, 20_000..20_200)] {
+        for start in numbers.step_by(200) {
+            save_for_a_minute(&mut store, (start..start + 200).map(create_key));
+        }
+        store.deliver_messages(&create_chain(sender, 0..100, 60_000));
+    }
+    assert_eq!(count_key_files(&disk), 2, "precondition");
+    let now = store.now;
+    drop(store);
+    let config = Config { max_bytes: MAX_BYTES, working_bytes: 256 << 10, ..Config::new(2) };
+    let mut store = TestStore::try_open(disk.clone(), config).unwrap();
+    store.flusher.advance_clock(now);
+    assert!(count_key_bytes(&disk) <= MAX_BYTES / 8 * 3, "files {:?}", disk.list_files());
+    let kept_count = (0..20_200).rev().take_while(|&number| has_key(&mut store, create_key(number))).count() as u64;
+    assert!((4400..6100).contains(&kept_count), "kept_count {kept_count}");
+    let lost_micros = now.unix_micros - (kept_count / 200 + 1) * 60_000_000;
+    assert!((lost_micros + 1..=lost_micros + 60_000_000).contains(&store.writer.get_key_horizon_micros(0)));
+}
+
+/// The generated keys take six times the share.
+#[test]
+fn generated_keys_expire_before_those_of_clients() {
+    let disk = MemoryFileSystem::default();
+    let mut store = open_store(&disk, 1);
+    let create_generated_key = |number: u32| {
+        let bytes = std::array::from_fn(|index| u128::from(number).to_le_bytes()[index]);
+        SavedKey { key_hash: KeyHash::from_random_bytes(bytes), ..create_key(number) }
+    };
+    for minute in 0..180 {
+        let generated_keys = (200 * minute..200 * (minute + 1)).map(create_generated_key);
+        save_for_a_minute(&mut store, generated_keys.chain((10 * minute..10 * (minute + 1)).map(create_key)));
+        assert!(count_key_bytes(&disk) <= MAX_BYTES / 2, "files {:?}", disk.list_files());
+        if minute % 37 == 0 {
+            store = TestStore { now: store.now, ..open_store(&disk, minute.into()) };
+        }
+    }
+    assert!((0..1800).all(|number| has_key(&mut store, create_key(number))));
+    assert!((34_500..36_000).all(|number| has_key(&mut store, create_generated_key(number))));
+    assert_eq!(store.writer.get_key_horizon_micros(0), 0);
+}
+
+fn save_for_a_minute(store: &mut TestStore, keys: impl Iterator<Item = SavedKey>) {
+    store.commit_records(&Vec::from_iter(keys.map(Record::SavedKey)));
+    store.advance_minutes(1).unwrap();
+}
+
+fn has_key(store: &mut TestStore, key: SavedKey) -> bool {
+    store.writer.find_saved_key(key.key_hash) == Some(key)
+}
+
+fn count_key_bytes(disk: &MemoryFileSystem) -> u64 {
+    disk.list_files().unwrap().iter().filter(|(file, _)| matches!(file, FileId::Keys(..))).map(|(_, size)| size).sum()
 }
 
 #[test]
