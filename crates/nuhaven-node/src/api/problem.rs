@@ -103,7 +103,9 @@ impl From<PublishError> for ApiError {
     fn from(error: PublishError) -> Self {
         match error {
             PublishError::Invalid(error) => error.into(),
-            PublishError::Recovering | PublishError::HistoryUnknown => Self::new(503, "recovering", error),
+            PublishError::Recovering | PublishError::HistoryUnknown | PublishError::LinkUnverified(_) => {
+                Self::new(503, "recovering", error)
+            }
             PublishError::Revoked(_) => Self::new(403, "revoked", error),
             PublishError::Equivocated => Self::new(403, "equivocated", error),
             PublishError::Fenced => Self::new(403, "fenced", error),

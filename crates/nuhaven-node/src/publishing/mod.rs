@@ -60,6 +60,8 @@ pub trait Sender {
     fn get_progress(&self) -> Progress;
     /// Returns whether another node may have saved the message `id` before `arrived_at`, and this one has yet to deliver it.
     fn may_deliver_later(&self, id: MessageId, arrived_at: Duration) -> bool;
+    /// Returns whether this node has proved that it is current at the monotonic time `now`.
+    fn is_current(&self, now: Duration) -> bool;
 }
 
 impl Sender for Engine {
@@ -102,6 +104,10 @@ impl Sender for Engine {
         !self.get_freshness().is_proven_since(arrived_at)
             || self.is_reported_as_delivered(id)
             || self.get_status().backlog_messages > 0
+    }
+
+    fn is_current(&self, now: Duration) -> bool {
+        self.get_freshness().is_current(now)
     }
 }
 
@@ -226,9 +232,13 @@ impl<R> PublishRequests<R> {
             }
             _ => None,
         };
-        match hold.filter(|&(_, retry_time)| can_hold_until(retry_time)) {
-            Some((cause, retry_time)) => self.held.insert(cause, retry_time, held),
-            None => self.outcomes.push((held.reply, PublishOutcome::Refused(error))),
+        match hold {
+            Some((cause, retry_time)) if can_hold_until(retry_time) => self.held.insert(cause, retry_time, held),
+            // As for a lookup, only a node that is current knows that a message does not exist.
+            Some((HoldCause::Link(id), _)) if !sender.is_current(time) => {
+                self.outcomes.push((held.reply, PublishOutcome::Refused(PublishError::LinkUnverified(id))));
+            }
+            _ => self.outcomes.push((held.reply, PublishOutcome::Refused(error))),
         }
         false
     }

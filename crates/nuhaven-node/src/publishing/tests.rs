@@ -10,6 +10,7 @@ struct FakeSender {
     result: Result<UpdateStatus, PublishError>,
     progress: Progress,
     is_behind: bool,
+    is_current: bool,
     is_fence_requested: bool,
     received: Vec<PublishRequest>,
 }
@@ -35,6 +36,10 @@ impl Sender for FakeSender {
     fn may_deliver_later(&self, _: MessageId, _: Duration) -> bool {
         self.is_behind
     }
+
+    fn is_current(&self, _: Duration) -> bool {
+        self.is_current
+    }
 }
 
 struct Fixture {
@@ -46,7 +51,14 @@ impl Fixture {
     /// Batch 1 is durable.
     fn new(result: Result<UpdateStatus, PublishError>) -> Self {
         let progress = Progress { state: NodeState::Ready, durable_batch: 1, is_history_known: true, can_send: true };
-        let sender = FakeSender { result, progress, is_behind: false, is_fence_requested: false, received: Vec::new() };
+        let sender = FakeSender {
+            result,
+            progress,
+            is_behind: false,
+            is_current: true,
+            is_fence_requested: false,
+            received: Vec::new(),
+        };
         Self { sender, requests: PublishRequests::default() }
     }
 
@@ -189,6 +201,17 @@ fn unknown_link_waits_within_the_timeout_while_it_may_be_on_its_way() {
         fixture.sender.is_behind = is_behind;
         fixture.submit_request(timeout_ms);
         assert_eq!(fixture.wait_for_outcome(), (expected_ms, PublishOutcome::Refused(error.clone())));
+    }
+}
+
+#[test]
+fn node_that_is_not_current_does_not_deny_a_link() {
+    for timeout_ms in [0, 9500] {
+        let mut fixture = Fixture::new(Err(PublishError::UnknownLink(LINK_ID)));
+        (fixture.sender.is_behind, fixture.sender.is_current) = (true, false);
+        fixture.submit_request(timeout_ms);
+        let refusal = PublishOutcome::Refused(PublishError::LinkUnverified(LINK_ID));
+        assert_eq!(fixture.wait_for_outcome(), (timeout_ms, refusal));
     }
 }
 

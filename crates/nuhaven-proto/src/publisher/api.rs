@@ -115,6 +115,8 @@ pub enum PublishError {
     Fenced,
     #[error("link {0} is not delivered at this node")]
     UnknownLink(MessageId),
+    #[error("link {0} is not delivered at this node, which is cut off or behind; retry, or use another node")]
+    LinkUnverified(MessageId),
     #[error("the idempotency key belongs to message {0}, which has other content")]
     KeyReused(MessageId),
     #[error(
