@@ -9,7 +9,7 @@ use crate::types::{MessageRef, Seq};
 
 /// Terms count the seconds since 2026-01-01 in steps of two, which lasts until 2058.
 const CLOCK_EPOCH_MICROS: u64 = 1_767_225_600_000_000;
-/// A clock that is far ahead must leave room for later terms.
+/// A clock beyond this is ignored, so that one wrong reading leaves room for later terms.
 const MAX_CLOCK_TERM: u32 = u32::MAX - (1 << 27) + 1;
 /// A term is up to this many steps above what the disk, the clock and the peers show. The fence detects a reused term
 /// only while an honest member remembers it.
@@ -51,7 +51,10 @@ pub struct SenderState {
 /// Returns a term above `known_term`, unless the holder of a stolen key has left none.
 pub fn choose_term(known_term: u32, unix_micros: u64, rng: &mut ChaCha12Rng) -> Option<u32> {
     let seconds = unix_micros.saturating_sub(CLOCK_EPOCH_MICROS) / 1_000_000;
-    let clock_term = (u64::from(Seq::MIN_TERM) + 2 * seconds).min(MAX_CLOCK_TERM.into()) as u32;
+    let clock_term = u32::try_from(u64::from(Seq::MIN_TERM) + 2 * seconds)
+        .ok()
+        .filter(|&term| term <= MAX_CLOCK_TERM)
+        .unwrap_or(Seq::MIN_TERM);
     let term = clock_term.max(known_term).saturating_add(2 * rng.random_range(1..=MAX_RANDOM_STEP_COUNT)) & !1;
     (term > known_term).then_some(term)
 }
@@ -72,5 +75,23 @@ mod tests {
             }
         }
         assert_eq!(choose_term(u32::MAX - 1, 0, rng), None);
+    }
+
+    /// No voter remembers the lost term after all have been restored. The two processes start a minute apart.
+    #[test]
+    #[should_panic(expected = "known issue O17")]
+    fn known_issue_o17_restored_process_chooses_another_term_than_the_lost_one() {
+        let rng = &mut ChaCha12Rng::seed_from_u64(1);
+        for _ in 0..200_000 {
+            let [lost, restored] = [0, 60_000_000].map(|micros| choose_term(0, CLOCK_EPOCH_MICROS + micros, rng));
+            assert_ne!(lost, restored, "known issue O17");
+        }
+    }
+
+    #[test]
+    fn one_start_with_a_clock_past_2058_leaves_terms_for_100_000_restarts() {
+        let rng = &mut ChaCha12Rng::seed_from_u64(1);
+        let first_term = choose_term(0, 2 * CLOCK_EPOCH_MICROS, rng).unwrap();
+        assert!((0..100_000).try_fold(first_term, |term, _| choose_term(term, CLOCK_EPOCH_MICROS, rng)).is_some());
     }
 }
