@@ -1,6 +1,6 @@
 //! A host that has not fenced yet, and another data directory with its key.
 
-use nuhaven_harness::scenario::Operation::{Heal, Partition, Restart, Wipe};
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::engine::{FailureCause, PublishError, PublishRequest, UpdateState};
 use nuhaven_proto::types::{Class, MemberId, MessageRef};
@@ -95,5 +95,20 @@ fn update_that_a_replacement_host_has_queued_under_a_slow_clock_is_saved_after_t
     run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: 0 });
     run.apply_operations(&[Heal], &[SENDER]);
     run.run_for(TOTALITY_MS);
+    assert_eq!((run.list_failure_causes(SENDER), run.list_updates(1).len()), (vec![], 2));
+}
+
+#[test]
+fn restart_keeps_the_queue_of_a_replacement_host_whose_last_update_is_pruned() {
+    let mut run = Script::new(5).with_retention(10_000, &[]).start_run();
+    run.run_for(5000);
+    let pruned = run.publish_request(SENDER, create_content("open", &[])).unwrap().reference.unwrap();
+    run.run_for(30_000);
+    assert!((1..5).all(|node| !run.is_retained(node, pruned.id)), "precondition");
+    run.apply_operations(&[Wipe, Partition, Restart], &[SENDER]);
+    run.publish_request(SENDER, create_queued_request()).unwrap();
+    run.run_for(1000);
+    run.apply_operations(&[Kill, Restart, Heal], &[SENDER]);
+    run.run_for(3 * TOTALITY_MS);
     assert_eq!((run.list_failure_causes(SENDER), run.list_updates(1).len()), (vec![], 2));
 }
