@@ -272,7 +272,7 @@ pub enum FailureCause {
     Damaged,
     #[error("it or an earlier signed update depends on message {0}, which the other members cannot deliver")]
     LostLink(MessageId),
-    #[error("the history that would show whether it was delivered is pruned")]
+    #[error("the history that would show whether it was delivered is pruned, or no member serves it")]
     UnknownOutcome,
     #[error("this member has used another data directory, whose updates may be newer")]
     Overtaken,

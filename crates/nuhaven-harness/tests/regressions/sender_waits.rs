@@ -75,6 +75,23 @@ fn fence_asks_again_if_a_reply_names_a_discarded_message() {
     run.finish(&[]);
 }
 
+/// The voters keep every incarnation forever, so they limit their rate, and cannot tell a crash loop from an attack.
+#[test]
+#[should_panic(expected = "known issue K46")]
+fn known_issue_k46_update_after_257_quick_restarts_is_saved_in_time() {
+    let mut run = Script::new(4).start_run();
+    for restart_count in 0..300 {
+        let publication = run.publish_update(SENDER);
+        let deadline_ms = run.get_time_ms() + SENDER_TIMEOUT_MS;
+        while !run.list_publications(SENDER).contains(&publication) {
+            assert!(restart_count >= 256 || run.get_time_ms() < deadline_ms, "restart_count {restart_count}");
+            assert!(run.get_time_ms() < deadline_ms, "known issue K46");
+            run.run_for(500);
+        }
+        run.apply_operations(&[Kill, Restart], &[SENDER]);
+    }
+}
+
 /// The link was stable once, and no report shows whether it still is.
 #[test]
 fn reply_to_an_own_old_update_stays_unsigned_and_fails_alone_if_its_link_is_not_confirmed() {

@@ -2,9 +2,12 @@
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
+use nuhaven_oracle::{Failure, Response};
 use nuhaven_proto::types::Class;
 
-use crate::script::{ABANDON_TIMEOUT_MS, Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases, contains_bytes};
+use crate::script::{
+    ABANDON_TIMEOUT_MS, Run, SENDER_TIMEOUT_MS, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases, contains_bytes,
+};
 
 const SENDER: usize = 1;
 /// The voters of the saved update that [`save_at_sender_only`] leaves if it isolates [`NON_VOTERS`], and that then stop.
@@ -60,6 +63,8 @@ fn saved_update_that_no_other_node_has_delivered_precedes_the_first_one_after_a_
 
 /// Six other members commit an update, and [`SENDER`] saves it and loses its disk. [`STOPPED_VOTERS`] become unreachable,
 /// `denying_nodes` deny their votes, and no member serves the update for `pull_outage_ms`.
+///
+/// If that exceeds [`SENDER_TIMEOUT_MS`], publication 1 must fail by then, and publication 2 replaces it.
 fn run_with_denied_votes(denying_nodes: &[usize], pull_outage_ms: u64) -> Run {
     let mut script = Script::new(10);
     [1000, 2100].into_iter().for_each(|at_ms| _ = script.add_publication(at_ms, SENDER, &[]));
@@ -74,7 +79,13 @@ fn run_with_denied_votes(denying_nodes: &[usize], pull_outage_ms: u64) -> Run {
             let is_dropped = are_pulls_dropped && packet.class == Class::Pull && sender != SENDER;
             is_dropped || STOPPED_VOTERS.contains(&sender) || STOPPED_VOTERS.contains(&receiver)
         });
-        run.run_for(duration_ms);
+        let end_ms = run.get_time_ms() + duration_ms;
+        if duration_ms > SENDER_TIMEOUT_MS {
+            run.run_for(SENDER_TIMEOUT_MS);
+            assert_eq!(run.get_response(1), Some(Response::Failed(Failure::OutcomeUnknown)));
+            run.publish_update(SENDER);
+        }
+        run.run_until(end_ms);
     }
     run.pass_all_packets();
     run.run_for(2 * TOTALITY_MS);
@@ -83,18 +94,18 @@ fn run_with_denied_votes(denying_nodes: &[usize], pull_outage_ms: u64) -> Run {
 
 #[test]
 fn saved_update_precedes_the_next_one_while_half_of_its_voters_are_unreachable() {
-    check_cases([2000, 5000, 100_000], |pull_outage_ms| {
+    check_cases([(2000, 1), (5000, 1), (70_000, 1), (100_000, 2)], |(pull_outage_ms, next)| {
         let run = run_with_denied_votes(&[], pull_outage_ms);
-        run.assert_publications(0..10, &[0, 1]);
+        run.assert_publications(0..10, &[0, next]);
         run.finish(&[]);
     });
 }
 
 #[test]
 fn saved_update_precedes_the_next_one_while_one_voter_admits_its_vote() {
-    check_cases([2000, 100_000], |pull_outage_ms| {
+    check_cases([(2000, 1), (70_000, 1), (100_000, 2)], |(pull_outage_ms, next)| {
         let run = run_with_denied_votes(&[8, 9], pull_outage_ms);
-        run.assert_publications(0..10, &[0, 1]);
+        run.assert_publications(0..10, &[0, next]);
         run.finish(&[1, 2]);
     });
 }

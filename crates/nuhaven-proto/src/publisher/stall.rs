@@ -39,6 +39,10 @@ impl Publisher {
                 Stall { highest_stable: stable_seq.max(self.stall.highest_stable), ..Stall::new(self.voting_time) };
         }
         self.check_base_refutation(context);
+        // The fence waits for an own update that nobody serves, which a newer one must not pass.
+        if let Phase::Preparing { replies_at: Some(since), quorum_at: None, .. } = self.phase {
+            self.fail_overdue_queue(context, since, FailureCause::UnknownOutcome);
+        }
         let duration = self.voting_time - self.stall.since;
         if duration < STALL_TIMEOUT || self.is_preparing() {
             return;
@@ -110,15 +114,21 @@ impl Publisher {
 
     /// A later update could pass the saved ones only by making them unreachable for good, so it fails instead.
     fn fail_updates_behind_saved(&mut self, context: &mut Context<'_>, loss: Loss) {
-        let is_overdue = |&number: &_| {
-            self.voting_time >= self.outbox.get(number).accepted_at.unwrap_or_default() + STALL_TIMEOUT + LOSS_TIMEOUT
-        };
-        for number in Vec::from_iter(self.outbox.iter_queued().take_while(is_overdue)) {
-            self.fail_update(context.log, number, FailureCause::LostLink(loss.id));
-        }
+        self.fail_overdue_queue(context, Duration::ZERO, FailureCause::LostLink(loss.id));
         if self.outbox.iter_signed(None).next_back().is_some_and(|(number, _)| !self.outbox.get(number).is_saved) {
             self.phase = Phase::start_preparing(Some(loss));
             self.start_fence(context);
+        }
+    }
+
+    /// Fails the queued updates that have waited as long as a signed one may, counted from the voting time `since` at the earliest.
+    fn fail_overdue_queue(&mut self, context: &mut Context<'_>, since: Duration, cause: FailureCause) {
+        let is_overdue = |&number: &_| {
+            let accepted_at = self.outbox.get(number).accepted_at.unwrap_or_default();
+            self.voting_time >= accepted_at.max(since) + STALL_TIMEOUT + LOSS_TIMEOUT
+        };
+        for number in Vec::from_iter(self.outbox.iter_queued().take_while(is_overdue)) {
+            self.fail_update(context.log, number, cause);
         }
     }
 
