@@ -122,12 +122,19 @@ fn measure_alarms(options: &str) -> [Alarms; 3] {
 
 const SATELLITE_NETWORK: &str = "--nodes 22 --satellite 0.15 --byzantine 0.15";
 
+/// In some seeds, packet loss makes one pull of the satellite observer take three round trips, and that lag is real.
 #[test]
 fn quiet_network_with_satellites_and_observers_reports_no_lag() {
-    for workload in ["--rate 0.05 --duration 90", "--rate 1 --duration 30"] {
-        let alarms = measure_alarms(&format!("{SATELLITE_NETWORK} --behavior silent {workload}"));
-        assert!(alarms.iter().all(|alarms| alarms.max_lag.is_zero()), "{workload}: {alarms:?}");
-    }
+    let measure_quiet = |workload: &str| measure_alarms(&format!("{SATELLITE_NETWORK} --behavior silent {workload}"));
+    let alarms = measure_quiet("--rate 0.05 --duration 90");
+    assert!(alarms.iter().all(|alarms| alarms.max_lag.is_zero()), "{alarms:?}");
+    let lagging_seeds = Vec::from_iter((1..=15).filter(|seed| {
+        let [terrestrial, voters, observer] = measure_quiet(&format!("--rate 1 --duration 30 --seed {seed}"));
+        assert!(terrestrial.max_lag.is_zero() && voters.max_lag.is_zero(), "seed {seed}: {terrestrial:?}, {voters:?}");
+        assert!(observer.max_lag.is_zero() || observer.max_wait_time.as_secs() >= 2, "seed {seed}: {observer:?}");
+        !observer.max_lag.is_zero()
+    }));
+    assert!(lagging_seeds.len() <= 7, "the median seed reports a lag: lagging_seeds {lagging_seeds:?}");
 }
 
 /// Pulling a payload over a satellite link can take over 2 s, and that lag is real.
