@@ -271,7 +271,8 @@ fn lowered_limit_keeps_the_newest_keys_of_a_file_that_exceeds_the_working_space(
         }
         store.deliver_messages(&create_chain(sender, 0..100, 60_000));
     }
-    assert_eq!(count_key_files(&disk), 2, "precondition");
+    let is_large = |(file, &size): (&FileId, &u64)| matches!(file, FileId::Keys(..)) && size > MAX_BYTES / 2;
+    assert!(disk.list_files().unwrap().iter().any(is_large), "precondition: files {:?}", disk.list_files());
     let now = store.now;
     drop(store);
     let config = Config { max_bytes: MAX_BYTES, working_bytes: 256 << 10, ..Config::new(2) };
