@@ -24,4 +24,4 @@ A review (model-labelled) found three holes in the first version: a deletion wit
 **Cost.** Updates wait for one fence after a deletion. At a member that has ever deleted an update, a request that was first attempted before that horizon, and is in no history, gets `outcome_unknown`.
 After a rollback, the key of a deleted update cannot be used again until it expires.
 
-**What remains.** No member can know of a deletion whose node stays cut off until it loses its disk. The only alternative is to refuse every retry of a request that was lost with a disk. The horizon is also too early if the lost host's clock was behind.
+**What remains.** No member can know of a deletion whose node stays cut off until it loses its disk. The only alternative is to refuse every retry of a request that was lost with a disk. Nor can one know of it before a delayed fence, if a snapshot from after the previous fence is restored. The horizon is also too early if the lost host's clock was behind.

@@ -79,12 +79,12 @@ mod tests {
 
     /// No voter remembers the lost term after all have been restored. The two processes start a minute apart.
     #[test]
-    #[should_panic(expected = "known issue O17")]
-    fn known_issue_o17_restored_process_chooses_another_term_than_the_lost_one() {
+    #[should_panic(expected = "known issue O15")]
+    fn known_issue_o15_restored_process_chooses_another_term_than_the_lost_one() {
         let rng = &mut ChaCha12Rng::seed_from_u64(1);
         for _ in 0..200_000 {
             let [lost, restored] = [0, 60_000_000].map(|micros| choose_term(0, CLOCK_EPOCH_MICROS + micros, rng));
-            assert_ne!(lost, restored, "known issue O17");
+            assert_ne!(lost, restored, "known issue O15");
         }
     }
 
