@@ -134,9 +134,8 @@ impl Flusher {
     pub(super) fn shrink_key_files(&mut self) -> Result<(), StoreError> {
         loop {
             let is_compacting = self.is_key_share_exceeded() && self.find_compaction_step().is_some();
-            if !(is_compacting && self.try_run_step(Step::KeyMerge, Self::advance_key_merge)?)
-                && !self.try_delete_expired_key_file()?
-            {
+            let has_advanced = is_compacting && self.try_run_step(Step::KeyMerge, Self::advance_key_merge)?;
+            if !has_advanced && !self.try_delete_expired_key_file()? {
                 return Ok(());
             }
         }
