@@ -34,3 +34,8 @@ No other stored field enters the comparison. 0.9.0 first looks under the key wit
 For an update that is already saved, 0.9.0 reads the fingerprints from the saved key, so this release could store the `content` that 0.9.0 would compute. That was not built. It needs a permanent copy of the old derivation and its polygon rules, and a new outbox field to carry the value until the update is saved. It would still miss the unsaved updates, and keys that are fetched after a disk loss.
 
 **Test.** `known_issue_release_0_9_0_recognizes_the_retry_of_a_revision` sends the request that 0.9.0 derives.
+
+## Upgrade with a pruned revision: open
+
+A tester of 31a25415 (model-labelled) got `key_reused` for the retry of a CAP revision that 0.9.0 had saved and pruned. Both fingerprints of its key cover the derived links and attributes, which only the record has.
+Accepting any alert under that key would answer other content with the first update. The error names that update.

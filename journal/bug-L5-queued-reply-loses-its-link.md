@@ -23,6 +23,6 @@ The wait shares the 60 s of the wait for the state, so a node that stays behind 
 
 `queued_replies_keep_links_that_arrive_after_the_recovery_or_are_pruned_before_their_turn` fails without either fix.
 
-## Open
+## A cut-off node denied a link
 
-A node that is cut off answers a new request with 422 `unknown_link` at its timeout, although it cannot know that. The manual says so, and clients do not retry it. No fix was attempted.
+It answered a new request with 422 `unknown_link` at its timeout, which clients do not retry. It now answers 503 unless it is current, as a [lookup](bug-L2-cut-off-node-answers-not-found.md) does. Test: `node_that_is_not_current_does_not_deny_a_link`.

@@ -23,7 +23,7 @@ Times are on the voting clock, which runs only while a quorum votes.
 | `Starting` | The recovery of its own slots, and a request or a delay of at most 18 s | No timeout. A search for pruned history ends in a gap |
 | `Draining` | Its last slot is stable, the roster changes, or a higher term shows | A fence after 60 s |
 | `Preparing`, for replies | A quorum, asked again every second | None is needed while a quorum votes |
-| `Preparing`, for what the replies name | The messages arrive, or a newer reply omits them | They are skipped after 10 minutes; see below |
+| `Preparing`, for what the replies name | The messages arrive, or a newer reply omits them | They are skipped after 10 minutes; see below. The queue [fails after 80 s](bug-O14-waits-beyond-the-outbox-limit.md) |
 | `Preparing`, for stragglers or a stable base | Their answer | About 1 s |
 | `Accepting` | A quorum holds the updates up to the tip | The stall rules |
 | The hold after a roster change | The old slots are stable | About 1 s |

@@ -19,21 +19,24 @@ A gap that 0.9.0 has recorded has no such difference, and stays where it is.
 ## A lowered limit deleted a whole key file
 
 A file of the higher limit held 32,000 keys and exceeded the new share by itself, so one key remained. The oldest file now stays in the working space until the later ones fill three quarters of the share, as an old segment does.
-Rewriting it with only its newest keys was not built, because a lowered limit is the remedy for a full disk.
+If the disk has room for the copy, it is rewritten with only its newest keys, as below.
 
-Test: `lowered_limit_keeps_the_newest_keys_whatever_the_size_of_the_old_files`. A file that exceeds the working space of 256 MiB, about a million keys, is still deleted whole. The horizon then covers it.
+Test: `lowered_limit_keeps_the_newest_keys_whatever_the_size_of_the_old_files`. `lowered_limit_keeps_the_newest_keys_of_a_file_that_exceeds_the_working_space` covers the rewrite. On a full disk, a file that exceeds the working space of 256 MiB is still deleted whole. The horizon then covers it.
 
-## Open: updates without a key displace keys
+## Updates without a key displaced keys
 
-The node stores a generated key for each, because an outbox id finds its update through that key. A retry with `first_attempt` gets `outcome_unknown`, and one without is a second update.
+The node stores a generated key for each, because an outbox id finds its update through that key. A retry with `first_attempt` got `outcome_unknown`, and one without was a second update.
 
-| Option, none built | Obstacle |
+| Other option | Obstacle |
 |---|---|
-| Expire generated keys first | If clients' keys fill the share, the outbox id of an update that was just saved would be unknown. |
+| Expire all generated keys first | If clients' keys fill the share, the outbox id of an update that was just saved would be unknown. |
 | Drop them with their messages, in the merges | The retained history of a small node has keys for a third of its share, so the stated count would still not hold. |
 | Find such updates through the index of deliveries | The most promising. Generated keys need a recognizable form, and a queued reply must keep a pruned link. After a rollback, 0.9.0 would not know these outbox ids. |
 
-A second reading (model-labelled) built none either. The third option forgets an outbox id with its message, so a client that follows a queued update would get 404 for a saved one, and might publish it again. That trades one duplicate for another.
-Both the id and the key need a record in a finite share. It would also help only raw HTTP clients, because the shipped ones send a key with every update, and `first_attempt` with every retry.
+**Fix.** Generated keys have a fixed prefix. When the share is full, the oldest file that has any is rewritten without them, unless the later files take less than a quarter of the share. The horizon does not move.
+A file's size determines the position of each entry, so a census counts its keys first. Both run in the steps of a merge, while the excess stays in the working space. The format is unchanged.
 
-Test: `known_issue_o3_updates_without_a_key_displace_the_keys_of_others`.
+**Tests.** `updates_without_a_key_displace_no_key_of_a_client` and `generated_keys_expire_before_those_of_clients`.
+
+**Cost.** Once the share is three quarters full, each key file is read once more, and one with generated keys is rewritten. A start that finds the share exceeded finishes that first. The outbox id of an update without a key can expire after a third as many updates as before.
+Recent generated keys can still take half of the share, and those of release 0.9.0 have no prefix.

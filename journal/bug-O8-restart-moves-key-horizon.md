@@ -1,4 +1,4 @@
-# O8 (open): a restart moves the key horizon of an idle node that has a gap
+# O8: a restart moved the key horizon of an idle node that has a gap
 
 **Found by** a tester of the fix of [O3](bug-O3-retry-is-a-second-update.md), on real processes (model-labelled). Release 0.9.0 passes.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `date_gaps` moves a gap's horizon by what the wall clock has gained on the log's clock. An idle store writes that clock only every 42 minutes, so the unwritten time counts as a correction.
 
-**Not fixed.** Writing the clock at a stop would not cover a crash. The fix of O3 stays, because the error is explicit and the bug that it replaces was a duplicate. There is no test yet.
+**Fix.** An idle store writes its clock after 5 s, and then at doubling intervals, so a crash loses at most half of its idle time. Test: `crash_of_an_idle_store_loses_at_most_half_of_its_idle_time`.
+
+**Cost.** About nine more small writes per idle period.
+
+**What remains.** The outage itself moves the horizon, because it cannot be told from a corrected clock. The error thus still occurs if the outage exceeds about half of the running time since the gap.
