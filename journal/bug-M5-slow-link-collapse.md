@@ -88,4 +88,4 @@ Simulated seconds with the tests' seed; one run each. None of these changes pass
 The first change removes most timeouts and still loses two thirds of the link, so timeouts are not the only cause. By reading, a fix needs a byte limit in each pull that the responder applies,
 and responses that the transport can withdraw. That was not built.
 
-The [fourth attempt](pulls-and-catch-up.md) built the byte limit.
+The [fourth attempt](pulls-and-catch-up.md) built the byte limit, and [K23](bug-K23-pull-duplicates-slow-push.md) has the maps among small updates.

@@ -35,6 +35,20 @@ Egress is that of the busiest honest node, over the payload.
 
 Two observers per voter at peak cost the voters 5%. Observers prefer the fastest voter, so their load is uneven. CPU time was not measured, nor any roster above 111 members.
 
+## Spreading the pulls
+
+An observer that rotates among its best-ranked voters was tried for K43, and not kept. 20 voters, of which 4 are silent, and 40 observers; seeds 1 and 2. An even load would be an egress of about 4.7.
+
+| Rotation among | Updates/s | Egress | p50 at the last node | p99 |
+|---|---|---|---|---|
+| None | 200 | 11.2, 18.1 | 560, 521 | 881, 1,054 |
+| The faster half | 200 | 7.7, 7.1 | 645, 584 | 1,036, 1,008 |
+| None | 2,000 | 8.1, 10.5 | 859, 750 | 1,115, 1,270 |
+| The faster half | 2,000 | 7.4, 6.7 | 904, 835 | 1,259, 1,195 |
+| Four fifths | 2,000 | 6.7, 6.6 | 916, 883 | 1,412, 1,574 |
+
+The load is most uneven where it is small. A loaded voter responds later and so loses its rank, which already spreads the pulls at peak.
+
 ## What was wrong at first
 
 A model-labelled review found the first four by reading. The last appeared in one of 639 fault schedules to which observers were added, each sharing the faults and the updates of a voter.

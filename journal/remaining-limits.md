@@ -18,3 +18,18 @@ Each was judged again at 67b73a1f, by reading (model-labelled). None was run aga
 | K51 | Nodes show different `seq` values for a renumbered update | Keeping the `seq` needs voters that can compare the id. Otherwise two ids could share it, which ranks worse. `id` and `origin_seq` are equal everywhere |
 | K52 | A gap follows 5 s without service | One of 3,000 members is always offline, so any longer wait delays every returning node beyond totality. [60 s was the earlier rule](gap-deadline.md). The gap is explicit, and the current state is fetched |
 | K54 | A retry without `first_attempt` is a second update once its key has expired early | It is identical to a new request. Refusing new updates instead was the [earlier rule](key-horizon.md), and blocked a node for 30 days. The shipped clients send `first_attempt` |
+
+## Delays and bounds
+
+| | Limit | Outcome |
+|---|---|---|
+| K23 | A node on 1 Mbit/s pulls updates that are still being pushed | [Fixed](bug-K23-pull-duplicates-slow-push.md) once the node knows its link. Before that, a quarter of the seeds still fall behind; the attempts are there |
+| K28 | A hostile root repeats a stalled message's offer, and a partner that alters large shards is banned late | Open; nothing was built. By reasoning, remembering each offer takes memory per retry without a bound, refusing offers of stored messages removes stripes from honest retries after a partition, and a threshold on the nonce's epoch lets a root block those retries once it has wrapped. Finding false shards without the messages needs error correction, whose 10 spare shards locate five liars of the six expected |
+| K29 | Undecided messages with a ready vote stay in memory, and the bound exceeds 512 MB | Open, and not attempted. Such a message may have been delivered elsewhere, so it cannot be dropped. Charging it to the key's next window would let liars [block an honest sender](bug-R21-old-echo-windows.md), since they can complete its echo quorum at one node only. A fix must move those versions to disk |
+| K31 | An outdated node that hears only retired keys notices no change, a retired key's message with ready votes is delivered, and a refused version can spread | No fix without a handover. The first node gets the same packets as in a run without the change. The message may have been delivered elsewhere before the change, so refusing it breaks totality. [R27](bug-R27-rotated-key-spreads-refused-roster.md) has the third argument, and a fix that was undone |
+| K33 | A host on the path can forge `key_mismatch` and `wire_version`; descending inserts and hostile documents cost CPU | No fix for `key_mismatch`: the node's roster lacks the key that could sign it. Authenticating `wire_version` would change released handshakes. Such a host can drop all packets anyway. The two costs were not attempted; the echo window and the parser's limits bound them |
+| K39 | The default `uplink_mbit` on 1 Mbit/s | [Fixed](bug-K39-relay-ignores-measured-uplink.md), except for an update before the first measurement |
+| K40 | A satellite catch-up misses its limit in some seeds | The [attempts](bug-K40-satellite-catch-up-margin.md) failed |
+| K43 | Observers pull from the fastest voters | The [attempt](observers.md#spreading-the-pulls) made observers 5 to 15% slower, and was not kept |
+| K45 | A reader at 1 kB/s is disconnected | [Fixed](bug-K45-slow-reader-is-disconnected.md). The delay of filtered `--confirmations` was not attempted |
+| K55 | Hostile observers delay honest ones | No fix with secret committees. A voter cannot tell 2,000 hostile subscribers from honest ones that have drawn it, and a frame for each every 2 s takes 40% of its uplink, by calculation. A fix needs a proof of that draw, and so another wire version |

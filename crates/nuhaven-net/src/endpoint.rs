@@ -296,6 +296,10 @@ impl Endpoint {
         };
         (0..=u16::MAX).zip(&self.table.peers).filter_map(find_cause).collect()
     }
+
+    fn has_partial_packet(&self, peer: MemberId, class: Class) -> bool {
+        self.table.peers.get(peer.index()).and_then(Option::as_ref).is_some_and(|peer| peer.has_partial_packet(class))
+    }
 }
 
 impl SendQueues for Endpoint {
@@ -308,11 +312,11 @@ impl SendQueues for Endpoint {
     }
 
     fn has_partial_response(&self, peer: MemberId) -> bool {
-        self.table
-            .peers
-            .get(peer.index())
-            .and_then(Option::as_ref)
-            .is_some_and(|peer| peer.has_partial_packet(nuhaven_proto::types::Class::Pull))
+        self.has_partial_packet(peer, Class::Pull)
+    }
+
+    fn has_partial_push(&self, peer: MemberId) -> bool {
+        self.has_partial_packet(peer, Class::Push)
     }
 
     fn has_heavy_loss(&self, peer: MemberId) -> bool {

@@ -271,6 +271,11 @@ pub trait SendQueues {
     /// Returns whether part of a [`Class::Pull`] packet from `peer` has arrived.
     fn has_partial_response(&self, peer: MemberId) -> bool;
 
+    /// Returns whether part of a [`Class::Push`] packet from `peer` has arrived.
+    fn has_partial_push(&self, _peer: MemberId) -> bool {
+        false
+    }
+
     /// Returns the bytes of [`Class::Pull`] packets that have arrived from all peers, including incomplete packets.
     fn get_response_byte_count(&self) -> u64;
 

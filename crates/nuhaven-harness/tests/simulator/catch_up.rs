@@ -237,30 +237,6 @@ fn maps_after_small_updates_do_not_overload_a_slow_link() {
     assert_eq!(counts[0], 400, "counts {counts:?}");
 }
 
-/// Publishes 55% of node 0's link of 1 Mbit/s for 80 s. Returns how many updates that node lacks 5 s later.
-fn count_late_updates_on_slow_link(get_size: fn(usize) -> usize) -> u64 {
-    let mut script = Script::new().with_load(0..50 * 600, 1..4);
-    for (index, item) in script.publications.iter_mut().enumerate() {
-        (item.at, item.size) = (item.at * 8 / 3, get_size(index).try_into().unwrap());
-    }
-    let mut simulation = script.start();
-    simulation.apply_action(&Action::SetThrottle(vec![0], Some(Throttle::Link { downlink: 125_000, uplink: 125_000 })));
-    let counts = [85_000, 400_000].map(|at_ms| {
-        simulation.run_until_ms(at_ms);
-        simulation.get_engine(0).get_counters().delivered_messages
-    });
-    assert_eq!(counts[1], 600, "the node has stalled: counts {counts:?}");
-    600 - counts[0]
-}
-
-#[test]
-#[should_panic(expected = "known issue M5")]
-fn known_issue_m5_maps_among_small_updates_leave_a_slow_link_behind() {
-    assert_eq!(count_late_updates_on_slow_link(|_| 9000), 0, "precondition: the same bytes in equal updates fit");
-    let late_count = count_late_updates_on_slow_link(|index| if index % 8 == 0 { 65_000 } else { 1000 });
-    assert_eq!(late_count, 0, "known issue M5");
-}
-
 /// The payloads take 4.4 s on the link.
 #[test]
 #[should_panic(expected = "known issue M12")]

@@ -24,6 +24,7 @@ mod rosters;
 mod rules;
 mod send_window;
 mod slow_disks;
+mod slow_links;
 mod stale_roster;
 mod stalls;
 mod stolen_key;

@@ -180,6 +180,7 @@ impl Engine {
         let lateness = now.saturating_sub(self.timers.batch_deadline);
         self.hop_delays.record_batch(now, lateness, frame_delay, self.durability.get_sync_delay(now));
         self.announcer.hop_delay = self.hop_delays.own_delay();
+        self.requester.push_waits.record_link_delay(now, frame_delay);
         if is_maintenance_due {
             let is_following = self.following.is_following();
             let voters = samples.voters().iter().copied().filter(|voter| voter.is_in_committee || !is_following);

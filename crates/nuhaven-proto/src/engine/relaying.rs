@@ -1,6 +1,7 @@
 //! Routes offers and shards through the relay, and this node's own messages into it.
 
 use std::sync::mpsc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -145,6 +146,10 @@ impl Engine {
                 self.accept_offer(offer, queues);
                 messages.iter().for_each(|message| self.relay.forward_message(now, message));
             }
+            let transmission_time = Duration::from_secs_f64(count_bytes(self) as f64 / self.limits.uplink_rate);
+            for message in messages {
+                self.relay.injector.postpone_retry(message.header().slot().seq, transmission_time);
+            }
             self.timers.active_at = now;
         }
         count_bytes(self)
@@ -157,7 +162,7 @@ impl Engine {
         self.relay.is_behind |= self.following.is_short_of_resources(self.durability.get_sync_delay(now));
         let sample = self.broadcast.samples().current().members();
         self.relay.adapt_to_network(repair_delay, sample, |member| self.liveness.is_responsive(now, member));
-        self.relay.set_hop_delay(self.limits.hop_delay);
+        self.relay.update_limits(self.limits);
         // While pulls are the bottleneck, shards would take their link and CPU, and a pulled message costs less of both.
         // A process that has just started expects a backlog. A shorter wait would sustain the pause, since the pulls of new
         // messages come in bursts.

@@ -42,6 +42,13 @@ impl Injector {
         self.pending.insert(reference.slot.seq, injection);
     }
 
+    /// Starts the timeout of `seq` only after the `transmission_time` of its packets on the uplink.
+    pub fn postpone_retry(&mut self, seq: Seq, transmission_time: Duration) {
+        if let Some(Injection { sent_at: Some(sent_at), .. }) = self.pending.get_mut(&seq) {
+            *sent_at += transmission_time;
+        }
+    }
+
     pub fn record_return(&mut self, first: Seq, last: Seq) {
         self.pending.range_mut(first..=last).for_each(|(_, injection)| injection.has_returned = true);
     }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `requester` | Pulls messages, for live repair and for catch-up |
 //! | `window`, `sources` | The bytes that pulls may have in flight, and the requests that are |
+//! | `push_wait` | How long a pull waits for a push that has partly arrived |
 //! | `responder` | Serves pulls in fair order |
 //! | `queries` | Asks for explicit ids in stalled chains, and finds pruned history |
 //! | `discovery` | Asks for the chains that this node has missed entirely |
@@ -14,6 +15,7 @@
 mod damage;
 mod deferred;
 mod discovery;
+mod push_wait;
 mod queries;
 mod requester;
 mod responder;
