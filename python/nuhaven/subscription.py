@@ -3,7 +3,6 @@
 import math
 import os
 import sys
-import threading
 import time
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
@@ -25,9 +24,14 @@ RECORD_DECODER: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record, stri
 
 
 def _get_caller_code() -> CodeType | None:
-    """Return the function that has called the calling method, or None if the interpreter has, as for `atexit`."""
+    """Return the program's function that has called the calling method, or None for a call by the standard library.
+
+    One function of a thread pool or an event loop runs all tasks, so it does not identify the caller.
+    """
     frame = sys._getframe(1).f_back
-    return None if frame is None else frame.f_code
+    if frame is None or frame.f_globals.get("__name__", "").partition(".")[0] in sys.stdlib_module_names:
+        return None
+    return frame.f_code
 
 
 class Subscription:
@@ -53,7 +57,6 @@ class Subscription:
         self._returned_number = 0
         # Only these functions can know that a record is finished. Any other may have interrupted its handling.
         self._owner_codes: dict[int, CodeType] = {}
-        self._thread_id = threading.get_ident()
         self._add_owner(_get_caller_code())
         self._save_time = 0.0
         self._warning_times: dict[str, float] = {}
@@ -123,7 +126,6 @@ class Subscription:
             yield record
 
     def __enter__(self) -> Self:
-        self._thread_id = threading.get_ident()
         self._add_owner(_get_caller_code())
         return self
 
@@ -134,8 +136,7 @@ class Subscription:
         self._close(is_current_handled=exception_type is None and id(_get_caller_code()) in self._owner_codes)
 
     def _add_owner(self, code: CodeType | None) -> None:
-        # A thread pool's worker may also run the `close` that follows a cancellation.
-        if code is not None and threading.get_ident() == self._thread_id:
+        if code is not None:
             self._owner_codes[id(code)] = code
 
     def _close(self, is_current_handled: bool) -> None:

@@ -174,8 +174,8 @@ class InterruptionTest(unittest.TestCase):
             self.assertEqual(self.read_next_text(), "a" if close_subscription else "b")
 
     def test_close_in_a_thread_pool_omits_the_current_record(self) -> None:
-        subscription = self.open_subscription()
         with ThreadPoolExecutor(1) as pool:
+            subscription = pool.submit(self.open_subscription).result()
             self.assertEqual(get_text(pool.submit(subscription.poll_record, 60).result()), "a")
             pool.submit(subscription.close).result()
         self.assertEqual(self.read_next_text(), "a")
