@@ -7,6 +7,9 @@
 **Fix.** This release ends each block with the removal of a slot that no entry can have, which 0.9.0 reads as no change. If the last block lacks it, the node lists each sender's entries once, like those of a partial sender, and writes the marker only afterwards.
 That pass only adds entries. The peers' files may be damaged too, and their omission would otherwise delete the last copy.
 
+The first version added what a normal fetch would: every entry that `feedback_threshold` peers list. A tester then spread a cancelled entry from one damaged node of four to all. That threshold assumes that an honest table is right, which is just what is in doubt.
+An entry now needs most of the listings, and these must come from most of the committee (`verification_adds_only_what_most_members_list`).
+
 | Other option | Why not |
 |---|---|
 | Mark every sender as missing | If all nodes upgrade together, nobody has a complete listing, and every sender stays named |
@@ -14,4 +17,4 @@ That pass only adds entries. The peers' files may be damaged too, and their omis
 
 **Tests.** `upgraded_node_fetches_the_entries_that_release_0_9_0_has_lost_without_a_mark` fails without the pass. `upgraded_node_keeps_the_entries_that_release_0_9_0_has_lost_at_its_peers` fails if the pass deletes.
 
-**Cost and limits.** Three bytes per block, and once the listings that a wiped node needs. The state counts as complete during the pass. An entry that 0.9.0 has revived stays until its subject changes or expires, and one that too few peers have kept is not regained.
+**Cost and limits.** Three bytes per block, and once the listings that a wiped node needs. The state counts as complete during the pass. An entry that 0.9.0 has revived stays until its subject changes or expires, and one that at most half of the voters have kept is not regained.

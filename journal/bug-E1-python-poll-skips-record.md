@@ -16,6 +16,7 @@ With `roster_file`, `get_message`, `get_state` and `list_history` accepted a rec
 
 **`close()` in a signal handler or `atexit`** still counted the record in progress, because no exception is in flight there. The first fix recognized those callers by their frames. A tester then skipped a record through `ExitStack`, an asyncio callback and a handler that deletes its arguments.
 The rule is now the reverse: only a function that has created, entered or polled the subscription can confirm its last record. Any other caller repeats it, which is safe. Each fix has two tests that fail without it.
+A function of the standard library never counts, because one worker function runs every task of a thread pool. Comparing threads instead failed when the constructor ran in the pool too.
 Never counting the record would stop a program that reads one record per run. Holding the polling frame instead of its code would keep an unclosed subscription, and its lock, alive in a cycle.
 
 **Tests.** `python/tests/test_interruptions.py` raises at every start and end of a call within a poll that writes the file, and continues in three ways. It also reads 2,000 records under a timer signal.

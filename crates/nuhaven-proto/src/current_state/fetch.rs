@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::prefetch::Prefetch;
-use super::tally::{Decision, decide_range, is_valid_listing};
+use super::tally::{Decision, decide_by_majority, decide_range, is_valid_listing};
 use super::*;
 use crate::flow::Timer;
 use crate::sample::Samples;
@@ -70,6 +70,8 @@ enum RoundKind {
     Missing,
     /// For partial senders.
     Retry,
+    /// For the entries in the files of release 0.9.0.
+    Verification,
 }
 
 enum Phase {
@@ -208,7 +210,10 @@ impl Fetch {
         if ranges.is_empty() {
             (self.retry_time, self.retry_pause) = (Duration::ZERO, COMMITTEE_TIMEOUT);
         }
-        (RoundKind::Retry, if context.now >= self.retry_time { ranges } else { Vec::new() })
+        if !ranges.is_empty() && context.now >= self.retry_time {
+            return (RoundKind::Retry, ranges);
+        }
+        (RoundKind::Verification, list_ranges(Completeness::Complete))
     }
 
     fn start_round(&mut self, context: &mut FetchContext<'_>) -> Phase {
@@ -248,12 +253,13 @@ impl Fetch {
         if !query.count_timer.try_fire(context.now, COUNT_INTERVAL) && !has_all_replies {
             return Phase::Listing(query);
         }
-        if self.kind == RoundKind::Retry && !context.store.list_ranges(Completeness::Missing, MemberId(0), 1).is_empty()
+        if matches!(self.kind, RoundKind::Retry | RoundKind::Verification)
+            && !context.store.list_ranges(Completeness::Missing, MemberId(0), 1).is_empty()
         {
             return Phase::Idle(Duration::ZERO);
         }
         let is_committee_late = age >= COMMITTEE_TIMEOUT;
-        let is_log_behind = query.count_listings(context, self.kind == RoundKind::Prefetch);
+        let is_log_behind = query.count_listings(context, self.kind);
         let is_decided = |(_, decision): &(_, Option<Decision>)| {
             decision.as_ref().is_some_and(|decision| !decision.is_contested || is_committee_late)
         };
@@ -311,7 +317,7 @@ impl Fetch {
 impl Query {
     /// Returns whether a listing waits for the durable log, which lacks an update that may have removed an entry from it.
     /// None waits in a prefetch, whose result is provisional.
-    fn count_listings(&mut self, context: &FetchContext<'_>, is_prefetch: bool) -> bool {
+    fn count_listings(&mut self, context: &FetchContext<'_>, kind: RoundKind) -> bool {
         let (listing_size, mut is_log_behind) = (get_listing_size(self.ranges.len()), false);
         for (index, (range, (listing_count, decision))) in self.ranges.iter().zip(&mut self.counts).enumerate() {
             // A gap over carriers records none of their originals.
@@ -320,11 +326,14 @@ impl Query {
             let listings =
                 context.samples.voters().iter().filter_map(|&voter| Some((voter, get_listing(voter.member)?)));
             let (listings, early): (Vec<_>, Vec<_>) =
-                listings.partition(|(_, listing)| is_prefetch || listing.end <= end);
+                listings.partition(|(_, listing)| kind == RoundKind::Prefetch || listing.end <= end);
             is_log_behind |= !early.is_empty();
             if listing_count.replace(listings.len()) != Some(listings.len()) {
                 let is_overdue = self.overdue_senders.contains(&range.first.sender);
-                *decision = decide_range(context.samples, range, listing_size, &listings, is_overdue);
+                *decision = match kind {
+                    RoundKind::Verification => decide_by_majority(context.samples, range, listing_size, &listings),
+                    _ => decide_range(context.samples, range, listing_size, &listings, is_overdue),
+                };
             }
         }
         is_log_behind

@@ -82,7 +82,7 @@ pub trait StateStore: Send {
     fn get_missing_range(&self, sender: MemberId) -> Option<MissingRange>;
 
     /// Lists the next ranges of up to `max_count` senders with `completeness`, from `first_sender` on and then from the
-    /// first member. Those with unverified entries count as partial.
+    /// first member. A complete sender has a range only while its entries are unverified.
     fn list_ranges(&self, completeness: Completeness, first_sender: MemberId, max_count: usize) -> Vec<MissingRange>;
 
     /// Returns the highest original of `sender` in the durable log. A job that starts later applies the log at least that far.

@@ -57,6 +57,23 @@ pub fn decide_range(
         .or_else(|| (is_lost || is_overdue).then(|| collect_held_entries(samples, range, listing_size, listings)))
 }
 
+/// Decides for a table of release 0.9.0. That release could lose or revive an entry at an honest member, so an entry needs
+/// most listings, these must be from most of the committee, and no omission proves anything.
+pub fn decide_by_majority(
+    samples: &Samples,
+    range: &MissingRange,
+    listing_size: usize,
+    listings: &[(Voter, &Listing)],
+) -> Option<Decision> {
+    let committee_size = samples.voters().iter().filter(|voter| voter.is_in_committee).count();
+    let mut decision = collect_held_entries(samples, range, listing_size, listings);
+    decision.entries.retain(|entry, listers| {
+        let covering = listings.iter().filter(|(_, listing)| get_last(listing, range, listing_size) >= entry.seq);
+        2 * listers.len() > covering.count().max(committee_size / 2 + 1)
+    });
+    (2 * listings.len() > committee_size).then_some(decision)
+}
+
 fn get_last(listing: &Listing, range: &MissingRange, listing_size: usize) -> Seq {
     listing.entries.get(listing_size - 1).map_or(range.last, |entry| entry.seq)
 }

@@ -252,6 +252,25 @@ fn partial_sender_is_fetched_again() {
 }
 
 #[test]
+fn verification_adds_only_what_most_members_list() {
+    let [lost, revived] = [1, 2].map(|index| sign_entry(index, "closed"));
+    let result = run_fetch_with_log(
+        Completeness::Complete,
+        |_| Seq(0),
+        |rank, request| {
+            let held: &[&Message] = match rank % 5 {
+                0 => &[],
+                1 | 2 => &[&lost, &revived],
+                _ => &[&lost],
+            };
+            answer_request(request, create_listing(Completeness::Complete, held), held)
+        },
+    );
+    let (_, FetchedRange { messages, is_partial, .. }) = result.unwrap();
+    assert_eq!((messages, is_partial), (vec![lost], true));
+}
+
+#[test]
 fn omission_is_applied_when_the_durable_log_reaches_the_honest_listings() {
     let (listed_end, sync_time) = (create_slot(SENDER, 1, 905).seq, Duration::from_secs(3));
     let get_durable_end = |now| if now < sync_time { Seq(listed_end.0 - 1) } else { listed_end };

@@ -108,9 +108,12 @@ impl<F: FnMut(StateJob) + Send> StateStore for EngineStateStore<F> {
     fn list_ranges(&self, completeness: Completeness, first_sender: MemberId, max_count: usize) -> Vec<MissingRange> {
         let table = self.0.reader.shared.current_table.read();
         let senders = table.senders.range(first_sender..).chain(table.senders.range(..first_sender));
-        // Unverified entries block no answer, like those of a partial sender.
-        let marked =
-            senders.filter(|(_, table)| table.status.last_missing.is_some() == (completeness == Completeness::Missing));
+        let get_class = |table: &SenderTable| match table.status.get_completeness(Seq(0)) {
+            // Absent entries block no answer, like those of a partial sender.
+            Completeness::Complete if !table.is_unverified => Completeness::Partial,
+            class => class,
+        };
+        let marked = senders.filter(|(_, table)| table.fetch.is_some() && get_class(table) == completeness);
         marked.filter_map(|(&sender, _)| table.get_missing_range(sender)).take(max_count).collect()
     }
 
