@@ -64,6 +64,8 @@ struct Node {
     reader: Reader,
     /// `Err` says why the node is not read any more.
     lines: std::result::Result<Lines, String>,
+    /// Its refusal of a mark of the checkpoint, since the last confirmed record. It may accept a later checkpoint.
+    refusal: Option<String>,
     /// The bytes that were read. The node with the fewest is read first, so a flood of one node delays no other.
     read_size: usize,
     /// Failures since its last line.
@@ -103,7 +105,15 @@ impl ConfirmedSubscription {
                 verifier.map_err(|error| Error::InvalidArgument(format!("the roster is refused: {error}")))?;
             let reader = Reader { client, verifier: Arc::new(verifier.into()) };
             let lines = Ok(futures_util::stream::pending().boxed());
-            Ok(Node { reader, lines, read_size: 0, failure_count: 0, has_answered: false, warning_times: [None; 4] })
+            Ok(Node {
+                reader,
+                lines,
+                refusal: None,
+                read_size: 0,
+                failure_count: 0,
+                has_answered: false,
+                warning_times: [None; 4],
+            })
         };
         let nodes = clients.into_iter().map(create_node).collect::<Result<Vec<_>>>()?;
         let mut subscription = Self {
@@ -219,6 +229,7 @@ impl ConfirmedSubscription {
     fn apply_decision(&mut self, decision: Decision) -> Option<ConfirmedEvent> {
         match decision {
             Decision::Delivery(mut delivery) => {
+                self.nodes.iter_mut().for_each(|node| node.refusal = None);
                 delivery.header.take_if(|_| !self.options.header);
                 self.checkpoint.advance(delivery.sender_id, delivery.seq);
                 return Some(ConfirmedEvent::Delivery(delivery));
@@ -289,8 +300,8 @@ impl ConfirmedSubscription {
     }
 
     fn check_node_count(&self) -> Result<()> {
-        let failures =
-            self.nodes.iter().filter_map(|node| Some((node.reader.client.url(), node.lines.as_ref().err()?)));
+        let failures = (self.nodes.iter())
+            .filter_map(|node| Some((node.reader.client.url(), node.lines.as_ref().err().or(node.refusal.as_ref())?)));
         if self.nodes.len() - failures.clone().count() >= self.confirmation_count {
             return Ok(());
         }
@@ -338,11 +349,15 @@ impl ConfirmedSubscription {
         };
         let delay = compute_retry_delay(node.failure_count);
         node.failure_count = node.failure_count.saturating_add(1);
+        let pruned = error.problem().filter(|problem| problem.status == 410);
         // The other nodes may confirm what this one has pruned, and it can confirm what follows.
         // A 410 without `oldest_cursor` is about a mark, for which `accept_gap` gives no gap.
-        if error.problem().is_some_and(|problem| problem.status == 410 && problem.oldest_cursor.is_some()) {
+        if pruned.is_some_and(|problem| problem.oldest_cursor.is_some()) {
             self.open_stream(index, true, delay);
-        } else if error.is_transient() || error.is_missing_proxy_route() && node.has_answered {
+        } else if pruned.is_some() || error.is_transient() || error.is_missing_proxy_route() && node.has_answered {
+            if pruned.is_some() {
+                node.refusal = Some(format!("has failed: {error}"));
+            }
             self.add_warning(index, WarningKind::Health, format!("has failed: {error}; reconnecting"));
             self.open_stream(index, false, delay);
         } else {
@@ -369,7 +384,7 @@ impl ConfirmedSubscription {
     fn remove_node(&mut self, index: usize, failure: String) {
         self.add_warning(index, WarningKind::Removal, format!("{failure}; it is not read any more"));
         self.nodes[index].lines = Err(failure);
-        if self.check_node_count().is_ok() {
+        if self.nodes.iter().filter(|node| node.lines.is_ok()).count() >= self.confirmation_count {
             self.tally.remove_node(index);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, thread};
 
 use nuhaven_node::federation::FederationNode;
@@ -212,4 +213,27 @@ fn node_that_has_pruned_more_still_confirms_later_records() {
     testnet.kill_node(1);
     let id = testnet.publish_message(3, b"Route 9 is closed");
     wait_until("the subscriber has the new record", || subscriber.read_fields("id").contains(&id));
+}
+
+/// A node that cannot resolve an `ancestors` mark of the checkpoint ends its stream with this line.
+fn create_mark_refusal() -> Value {
+    json!({"error": {"title": "Gone", "status": 410, "code": "pruned", "detail": "this node lacks the marked update"}})
+}
+
+#[test]
+fn node_that_has_refused_a_mark_is_read_again() {
+    static HAS_REFUSED: AtomicBool = AtomicBool::new(false);
+    let testnet = Testnet::start(4);
+    publish_subjects(&testnet, &["a"]);
+    let refuse_once: Edit =
+        |record| Some(if HAS_REFUSED.swap(true, Ordering::Relaxed) { record } else { create_mark_refusal() });
+    let (subscriber, _) = spawn_subscriber(&testnet, refuse_once, 2, "");
+    wait_until("the refusal", || subscriber.read_stderr().contains("lacks the marked update"));
+    wait_until("the first record", || subscriber.read_json_lines().len() == 1);
+    testnet.kill_node(2);
+    publish_subjects(&testnet, &["b"]);
+    wait_until("the second record", || subscriber.read_fields("subject") == ["a", "b"]);
+
+    let (subscriber, _) = spawn_subscriber(&testnet, |_| Some(create_mark_refusal()), 1, "");
+    subscriber.expect_failure("fewer than 2 nodes are left");
 }
