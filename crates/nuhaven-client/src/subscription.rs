@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use nuhaven_proto::engine::Problem;
 use tokio::time::sleep;
 
 use crate::publish::{MAX_RETRY_DELAY, compute_retry_delay};
 use crate::stream::limit_duration;
 use crate::types::{
-    Alias, Checkpoint, Delivery, Gap, Heartbeat, LastSeen, NodeState, Progress, SEQ_INDEX_BITS, StreamLine,
+    Alias, BLOCKED_TIMEOUT, Checkpoint, Delivery, Gap, Heartbeat, LastSeen, NodeState, Progress, SEQ_INDEX_BITS,
+    StreamLine,
 };
 use crate::{Client, DeliveryStream, Error, Filter, Result, Start, StreamOptions};
 
@@ -76,7 +78,7 @@ pub struct Subscription {
     client_index: usize,
     connection: Connection,
     /// The search for a healthy node, which runs while the current one is not.
-    probe: Option<BoxFuture<'static, Option<usize>>>,
+    probe: Option<BoxFuture<'static, ProbeResult>>,
     /// The clients that were left since the last heartbeat without lag. A probe skips them, because a healthy node may
     /// be unable to serve this checkpoint.
     tried_indexes: BTreeSet<usize>,
@@ -98,6 +100,14 @@ enum Connection {
     /// Resolves to the index of the client, the checkpoint at which the stream starts, and the stream.
     Opening(BoxFuture<'static, Result<(usize, Checkpoint, DeliveryStream)>>),
     Open(Box<DeliveryStream>),
+}
+
+enum ProbeResult {
+    /// The index of a healthy node, which is the current one only if no other is healthy.
+    Healthy(usize),
+    /// Only the current node is healthy, and its stream has waited for a damaged record for [`BLOCKED_TIMEOUT`].
+    Damaged,
+    Unhealthy,
 }
 
 impl Subscription {
@@ -196,18 +206,30 @@ impl Subscription {
             };
             tokio::select! {
                 biased;
-                Some(healthy_index) = OptionFuture::from(self.probe.as_mut()) => match healthy_index {
-                    // The stream waits for messages of the checkpoint, and a new one would restart that timeout.
-                    Some(index) if index == self.client_index => self.probe = None,
-                    Some(index) => self.select_client(index, Duration::ZERO),
-                    None => (self.probe, self.tried_indexes) = (None, BTreeSet::new()),
-                },
+                Some(result) = OptionFuture::from(self.probe.as_mut()) => self.handle_probe_result(result),
                 line = stream.next_event() => {
                     if let Some(event) = self.handle_line(line?.ok_or(Error::StreamClosed)?) {
                         return Ok(event);
                     }
                 }
             }
+        }
+    }
+
+    fn handle_probe_result(&mut self, result: ProbeResult) {
+        self.probe = None;
+        let refusing_index = self.refusing_indexes.iter().copied().find(|&index| index != self.client_index);
+        match (result, refusing_index) {
+            // The stream waits for messages of the checkpoint, and a new one would restart that timeout.
+            (ProbeResult::Healthy(index), _) if index == self.client_index => {}
+            (ProbeResult::Healthy(index), _) => self.select_client(index, Duration::ZERO),
+            // The repair can wait for an offline member, so this node counts like an unreachable one.
+            (ProbeResult::Damaged, Some(index)) if self.options.accept_gap => {
+                self.pruned_indexes.clone_from(&self.refusing_indexes);
+                self.pruned_indexes.remove(&self.client_index);
+                self.select_client(index, Duration::ZERO);
+            }
+            (ProbeResult::Damaged | ProbeResult::Unhealthy, _) => self.tried_indexes.clear(),
         }
     }
 
@@ -246,7 +268,7 @@ impl Subscription {
             clients.retain(|&(index, _)| {
                 index == self.client_index || !self.tried_indexes.contains(&index) && !is_refusing(index)
             });
-            let search = find_healthy_client(clients, self.client_index, self.options.clone());
+            let search = probe_clients(clients, self.client_index, heartbeat, self.options.clone());
             self.probe = Some(search.boxed());
         }
         Event::Heartbeat(heartbeat)
@@ -342,24 +364,30 @@ async fn open_with_smallest_gap(
     Err(last_error)
 }
 
-/// Returns the index of the first client whose node answers that it is healthy, and `current_index` only if no other does.
-async fn find_healthy_client(
+/// Selects the first client whose node answers that it is healthy. `heartbeat` is the last one of `current_index`.
+async fn probe_clients(
     clients: Vec<(usize, Client)>,
     current_index: usize,
+    heartbeat: Heartbeat,
     options: SubscriptionOptions,
-) -> Option<usize> {
+) -> ProbeResult {
     let silence_timeout = options.silence_timeout;
     let mut responses = FuturesUnordered::new();
     for (index, client) in clients {
         responses.push(async move { (index, limit_duration(silence_timeout, client.get_status()).await) });
     }
-    let mut healthy_index = None;
-    while healthy_index.is_none_or(|index| index == current_index)
-        && let Some((index, response)) = responses.next().await
-    {
-        if response.is_ok_and(|status| options.is_healthy(status.state, status.lag_ms)) {
-            healthy_index = Some(index);
+    let has_timed_out =
+        heartbeat.state == NodeState::Ready && Duration::from_millis(heartbeat.lag_ms) >= BLOCKED_TIMEOUT;
+    let mut result = ProbeResult::Unhealthy;
+    while let Some((index, response)) = responses.next().await {
+        let Some(status) = response.ok().filter(|status| options.is_healthy(status.state, status.lag_ms)) else {
+            continue;
+        };
+        if index != current_index {
+            return ProbeResult::Healthy(index);
         }
+        let has_damage = status.problems.iter().any(|problem| problem.kind == Problem::DAMAGED_MESSAGES_KIND);
+        result = if has_timed_out && has_damage { ProbeResult::Damaged } else { ProbeResult::Healthy(index) };
     }
-    healthy_index
+    result
 }

@@ -34,9 +34,7 @@ struct MockNode {
 impl MockNode {
     /// Answers one connection with each of `replies`.
     async fn start(replies: Vec<Reply>) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "token").unwrap();
-        let node = Self { client, requests: Arc::default() };
+        let (node, listener) = Self::bind_listener().await;
         let requests = node.requests.clone();
         tokio::spawn(async move {
             let mut open_sockets = Vec::new();
@@ -61,6 +59,39 @@ impl MockNode {
             std::future::pending::<()>().await;
         });
         node
+    }
+
+    /// Repeats `heartbeat` on each stream, and answers every other request with `status`.
+    async fn start_with_heartbeats(heartbeat: String, status: String) -> Self {
+        let (node, listener) = Self::bind_listener().await;
+        let requests = node.requests.clone();
+        tokio::spawn(async move {
+            while let Ok((mut socket, _)) = listener.accept().await {
+                let (requests, heartbeat, status) = (requests.clone(), heartbeat.clone(), status.clone());
+                tokio::spawn(async move {
+                    if socket.peek(&mut [0]).await? == 0 {
+                        return Ok(());
+                    }
+                    let request = read_request(&mut socket).await;
+                    requests.lock().unwrap().push(request.clone());
+                    socket.write_all(b"HTTP/1.1 200 \r\nconnection: close\r\n\r\n").await?;
+                    if !request.starts_with("POST") {
+                        return socket.write_all(status.as_bytes()).await;
+                    }
+                    loop {
+                        socket.write_all(heartbeat.as_bytes()).await?;
+                        tokio::time::sleep(Duration::from_millis(50)).await;
+                    }
+                });
+            }
+        });
+        node
+    }
+
+    async fn bind_listener() -> (Self, TcpListener) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "token").unwrap();
+        (Self { client, requests: Arc::default() }, listener)
     }
 
     fn get_requests(&self) -> Vec<String> {
@@ -316,30 +347,47 @@ async fn gap_is_not_accepted_while_a_recovering_node_may_get_the_messages() {
     // The probe asks the first node, which is healthy, only after it has forgotten that it has tried it.
     let replies = vec![create_refusal(410), create_healthy_status(), create_refusal(410)];
     let pruned = MockNode::start(replies).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "token").unwrap();
-    let recovering = MockNode { client, requests: Arc::default() };
-    tokio::spawn(async move {
-        while let Ok((mut socket, _)) = listener.accept().await {
-            tokio::spawn(async move {
-                let is_stream = socket.peek(&mut [0]).await? > 0 && read_request(&mut socket).await.starts_with("POST");
-                socket.write_all(b"HTTP/1.1 200 \r\nconnection: close\r\n\r\n").await?;
-                if is_stream {
-                    loop {
-                        socket.write_all(format_heartbeat("recovering", 0).as_bytes()).await?;
-                        tokio::time::sleep(Duration::from_millis(50)).await;
-                    }
-                }
-                std::io::Result::Ok(())
-            });
-        }
-    });
+    let recovering = MockNode::start_with_heartbeats(format_heartbeat("recovering", 0), String::new()).await;
     let mut subscription = subscribe_accepting_gaps([&pruned, &recovering]);
     while pruned.get_requests().len() < 3 {
         subscription.next_event().await.unwrap();
     }
     let request = &pruned.get_requests()[2];
     assert!(request.starts_with("POST") && request.contains("accept_gap=false"), "{request}");
+}
+
+/// The node is healthy, has a problem of `problem_kind`, and its streams have waited for `lag_ms`.
+async fn start_waiting_node(problem_kind: &str, lag_ms: u64) -> MockNode {
+    let mut status: serde_json::Value = serde_json::from_str(&format_status(1)).unwrap();
+    status["problems"] = json!([{"kind": problem_kind, "detail": ""}]);
+    MockNode::start_with_heartbeats(format_heartbeat("ready", lag_ms), status.to_string()).await
+}
+
+#[tokio::test]
+async fn gap_is_accepted_only_after_a_timeout_at_a_node_that_waits_for_a_damaged_record() {
+    for (problem_kind, lag_ms, accepts_gap) in
+        [("damaged_messages", 30_000, true), ("damaged_messages", 29_000, false), ("disk_space_low", 60_000, false)]
+    {
+        let replies = vec![create_refusal(410), create_oldest_checkpoint(1), Reply::Stall(format_deliveries(&[2]))];
+        let (pruned, waiting) = (MockNode::start(replies).await, start_waiting_node(problem_kind, lag_ms).await);
+        let mut subscription = subscribe_accepting_gaps([&pruned, &waiting]);
+        if accepts_gap {
+            assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap(), [2]);
+            assert!(pruned.get_requests()[2].contains("accept_gap=true"));
+        } else {
+            while waiting.get_requests().len() < 10 {
+                subscription.next_event().await.unwrap();
+            }
+            assert_eq!(pruned.get_requests().len(), 1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn node_that_has_failed_once_is_tried_again_during_the_wait_for_a_damaged_record() {
+    let replies = vec![Reply::Disconnect, create_healthy_status(), Reply::Stall(format_deliveries(&[1]))];
+    let (failing, waiting) = (MockNode::start(replies).await, start_waiting_node("damaged_messages", 30_000).await);
+    assert_eq!(collect_seqs(&mut create_subscription(&[&failing, &waiting], TEST_TIMEOUT), 1).await.unwrap(), [1]);
 }
 
 #[tokio::test]

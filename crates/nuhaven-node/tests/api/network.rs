@@ -195,6 +195,12 @@ impl Node {
         wait_until(path, || self.get(path).send().unwrap().status() == expected_status);
     }
 
+    /// Returns the `detail` of the problem `kind` in the status.
+    pub fn find_problem(&self, kind: &str) -> Option<String> {
+        let status: nuhaven_client::types::Status = self.get("/v1/status").expect_json(200);
+        status.problems.into_iter().find(|problem| problem.kind == kind).map(|problem| problem.detail)
+    }
+
     pub fn wait_for_delivery(&self, id: &str) {
         self.wait_for_status(&format!("/v1/messages/{id}"), 200);
     }

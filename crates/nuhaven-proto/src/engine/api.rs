@@ -113,9 +113,16 @@ pub enum Problem {
     OutboxStalled(MessageId),
     #[error("{0} updates have failed; read their errors in the outbox, and publish them again or delete them")]
     FailedUpdates(usize),
+    #[error(
+        "{0} messages of the log are damaged, and reads wait at them until a member serves them, or every voter has answered that it lacks them"
+    )]
+    DamagedMessages(usize),
 }
 
 impl Problem {
+    /// A subscriber concludes from it why the stream of a healthy node waits.
+    pub const DAMAGED_MESSAGES_KIND: &str = "damaged_messages";
+
     pub fn kind(&self) -> &'static str {
         match self {
             Self::NoQuorum { .. } => "no_quorum",
@@ -127,6 +134,7 @@ impl Problem {
             Self::WindowExhausted => "window_exhausted",
             Self::OutboxStalled(_) => "outbox_stalled",
             Self::FailedUpdates(_) => "failed_updates",
+            Self::DamagedMessages(_) => Self::DAMAGED_MESSAGES_KIND,
         }
     }
 }

@@ -137,6 +137,7 @@ impl Engine {
             (!has_window_room).then_some(Problem::WindowExhausted),
             self.publisher.find_stalled().filter(|_| voting_count >= required_count).map(Problem::OutboxStalled),
             Some(self.publisher.count_failed()).filter(|&count| count > 0).map(Problem::FailedUpdates),
+            Some(self.damaged.count_awaited()).filter(|&count| count > 0).map(Problem::DamagedMessages),
         ];
         problems.into_iter().flatten().collect()
     }

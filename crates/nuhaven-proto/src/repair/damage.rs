@@ -66,6 +66,11 @@ impl DamagedMessages {
         self.messages.is_empty()
     }
 
+    /// Returns the number of messages at which reads wait. They pass an unrepairable one as a gap.
+    pub fn count_awaited(&self) -> usize {
+        self.messages.values().filter(|damage| !damage.is_retry).count()
+    }
+
     pub fn contains(&self, reference: MessageRef) -> bool {
         self.messages.get(&reference.slot).is_some_and(|damage| damage.id == reference.id)
     }
