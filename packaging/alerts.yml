@@ -32,10 +32,16 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is behind its sample" }
       - alert: NuhavenProblem
-        expr: nuhaven_problem == 1
+        expr: nuhaven_problem{kind!="incomplete_senders"} == 1
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} reports the problem {{ $labels.kind }}" }
+      # A hostile member can cause this problem at every node by exceeding its share, so it is not critical.
+      - alert: NuhavenStateIncomplete
+        expr: nuhaven_problem{kind="incomplete_senders"} == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} may lack entries of the current state" }
       - alert: NuhavenFollowing
         expr: avg_over_time(nuhaven_following[5m]) > 0.5
         for: 5m

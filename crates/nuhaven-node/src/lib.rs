@@ -15,6 +15,7 @@ mod disk_space;
 mod driver;
 pub mod federation;
 pub mod files;
+mod incomplete_senders;
 mod legacy_outbox;
 mod logger;
 mod metrics;

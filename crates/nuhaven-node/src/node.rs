@@ -19,6 +19,7 @@ use crate::current_state::StateService;
 use crate::disk_space::{DiskMonitor, SizeLimit};
 use crate::driver::{self, Clock};
 use crate::files::{check_token_marker, claim_data_directory, read_key, read_roster, write_token_marker};
+use crate::incomplete_senders::report_incomplete_senders;
 use crate::legacy_outbox::{Import, LogState};
 use crate::logger::{flush_logger, install_logger};
 use crate::reload::Reloader;
@@ -165,6 +166,7 @@ pub fn run_until(
         state: state.clone(),
     };
     runtime.spawn(follower.follow_log(revisions));
+    runtime.spawn(report_incomplete_senders(state.clone(), handle.clone()));
     runtime.spawn(disk.clone().report_space(handle.clone()));
     let reloader = Reloader {
         config: stated_config,

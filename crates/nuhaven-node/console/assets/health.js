@@ -81,7 +81,10 @@ function getCondition({ state, problems, is_throttled, lag_ms, backlog_messages,
   if (state === "recovering") {
     return { label: "Recovering", severity: "warning", explanation: `Updates may be missing. ${outboxText}` };
   }
-  if (problems.length > 0) return { label: "Fault", severity: "error", explanation: "Call this node's operator." };
+  // The state view names incomplete senders. A hostile one could otherwise put a fault on every member's console.
+  if (problems.some(({ kind }) => kind !== "incomplete_senders")) {
+    return { label: "Fault", severity: "error", explanation: "Call this node's operator." };
+  }
   if (lag_ms > MAX_LAG_MS) {
     const backlog = backlog_messages > 0 ? formatCount(backlog_messages, "update") : "updates";
     const explanation = `This node has lagged for ${formatDuration(lag_ms)} and is still fetching ${backlog}. What you see may be out of date.`;

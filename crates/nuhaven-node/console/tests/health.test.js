@@ -54,7 +54,8 @@ testPage("shows the node's mode, throttling and problems", async (page) => {
   const status = await localNode.fetchJson("/v1/status");
   await page.locator("#node-details dd", { hasText: "voting" }).waitFor();
   await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
-  Object.assign(status, { mode: "following", is_throttled: true });
+  const problems = [{ kind: "incomplete_senders", detail: "a fault of another member hides no warning" }];
+  Object.assign(status, { mode: "following", is_throttled: true, problems });
   await page.locator("#banner.warning", { hasText: "Throttled" }).waitFor();
   await page.locator("#node-details dd", { hasText: "following" }).waitFor();
   status.problems = [{ kind: "roster_conflict", detail: "peers have another roster with version 2" }];

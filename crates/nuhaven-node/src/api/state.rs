@@ -17,6 +17,7 @@ use nuhaven_store::{Cursor, Delivery, Filter, ReadError, SelectedEntry, StateSel
 use super::request::Query;
 use super::stream_parameters::{FilterParameters, FormatParameters};
 use super::{Api, ApiError, ApiResult, Caller, Lease};
+use crate::incomplete_senders::MAX_NAMED_SENDERS;
 use crate::server::Protection;
 use crate::stream::StreamOptions;
 use crate::stream::encode::{DeliveryWriter, get_member_name};
@@ -25,7 +26,6 @@ use crate::stream::encode::{DeliveryWriter, get_member_name};
 const STATE_CURSOR_SUFFIX: &str = "-state";
 /// A response reads this many bytes of entries at a time, and at least one entry.
 const BATCH_SIZE: usize = 128 << 10;
-const MAX_NAMED_SENDERS: usize = 5;
 
 /// The entries of one response, which are read as its client accepts them.
 pub struct EntryReader {

@@ -386,6 +386,9 @@ fn sender_whose_entries_every_node_has_lost_is_named_and_blocks_no_other() {
         assert!(
             !node.get("/v1/state?sender=node-0001").expect_status(200).headers().contains_key("nuhaven-incomplete")
         );
+        wait_until("the problem", || {
+            node.find_problem("incomplete_senders").is_some_and(|text| text.contains("node-0000"))
+        });
     }
     publish_update(&network.nodes[0], "subject=added");
 }
