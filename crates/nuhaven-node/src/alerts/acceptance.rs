@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use nuhaven_formats::cap::AlertSummary;
+use nuhaven_formats::cap::{AlertName, AlertSummary};
 use nuhaven_proto::engine::{Engine, Link, PublishError, PublishRequest, UpdateState, UpdateStatus};
 use nuhaven_proto::message::OutboxId;
 use nuhaven_proto::types::{KeyHash, Now};
 use parking_lot::Mutex;
 
-use super::Alerts;
 use super::own::{OwnAlerts, OwnUpdate};
 use super::rules::{Cancellation, Derivation, Plan, View};
+use super::{Alerts, UncheckedRevision};
 
 /// An update that is an alert or has a subject.
 pub struct TrackedUpdate {
@@ -72,8 +72,9 @@ impl TrackedUpdate {
             );
         };
         let repeated = find_repeated_request(engine, now, request, derivation.first_attempt.as_ref());
+        let is_retry = matches!(repeated, Ok(Some(_)));
         // A retry of a revision needs the entries too, because it adds the missing cancellations.
-        let is_answered = matches!(repeated, Ok(Some(_))) && derivation.alert.revised_names.is_empty();
+        let is_answered = is_retry && derivation.alert.revised_names.is_empty();
         let may_be_retry = matches!(repeated, Err(PublishError::KeyReused(_)))
             && !derivation.is_first_attempt_known
             && derivation.first_attempt.is_none();
@@ -96,7 +97,10 @@ impl TrackedUpdate {
                 plan
             }
         };
-        let has_unsaved_end = View { own, engine }.has_unsaved_end(&derivation.alert)?;
+        // For a retry, the first attempt and its cancellations are no earlier updates.
+        let end = own.find_unsaved(plan.request.key_hash).filter(|_| is_retry);
+        let end = end.map_or(own.get_next_order(), |(order, _)| order);
+        let reference_indexes = View { own, engine }.list_unsaved_ends(&derivation.alert, end)?;
         let result = &mut *self.result.lock();
         result.warnings = plan.warnings.clone();
         let mut status = accept_update(own, engine, now, plan, &self.alert, is_tentative.then(|| derivation.clone()))?;
@@ -104,16 +108,17 @@ impl TrackedUpdate {
             return Ok(status);
         }
         (result.is_accepted, result.tentative_id) = (true, is_tentative.then_some(status.outbox_id));
-        if has_unsaved_end {
-            let (number, name) =
-                (u64::from_le_bytes(status.outbox_id.key_hash.0.as_chunks().0[0]), derivation.alert.name);
-            status.batch = status.batch.max(engine.store_unchecked_revision(number, Some((status.outbox_id, name.0))));
-            self.alerts.0.unchecked_revisions.lock().insert(number, (status.outbox_id, name));
+        if !reference_indexes.is_empty() {
+            let number = u64::from_le_bytes(status.outbox_id.key_hash.0.as_chunks().0[0]);
+            let revision =
+                UncheckedRevision { outbox_id: status.outbox_id, name: derivation.alert.name.0, reference_indexes };
+            status.batch = status.batch.max(engine.store_unchecked_revision(number, Some(&revision)));
+            self.alerts.0.unchecked_revisions.lock().insert(number, revision);
         }
         // With this link, a cancellation fails if the revision does. A saved revision may be pruned.
         let revision_link = Link { id: status.outbox_id.to_id(), update: status.reference };
         let revision_link = (status.state != UpdateState::Saved).then_some(revision_link);
-        for cancellation in (View { own, engine }).list_cancellations(&derivation.alert)? {
+        for cancellation in (View { own, engine }).list_cancellations(&derivation.alert, |_| true)? {
             let cancellation = accept_cancellation(own, engine, now, cancellation, revision_link)?;
             result.cancellation_ids.push(cancellation.outbox_id);
             status.batch = status.batch.max(cancellation.batch);
@@ -142,22 +147,26 @@ impl Alerts {
         Ok(())
     }
 
-    /// Ends the alerts that an unchecked revision references, once it and the updates that end them are saved or have failed.
+    /// Ends the alerts that a revision has left to earlier updates, once it and the updates that end them are saved or have failed.
     ///
     /// The index must be complete.
     pub(super) fn check_revisions(&self, engine: &mut Engine, now: Now) -> Result<(), PublishError> {
         let (own, unchecked) = (&mut *self.0.own.lock(), &mut *self.0.unchecked_revisions.lock());
-        for (number, (outbox_id, name)) in unchecked.clone() {
-            let revision =
-                own.iter_by_name(name).map(|(_, update)| update).find(|update| update.outbox_id == outbox_id);
+        for (number, UncheckedRevision { outbox_id, name, reference_indexes }) in unchecked.clone() {
+            let revision = own
+                .iter_by_name(AlertName(name))
+                .map(|(_, update)| update)
+                .find(|update| update.outbox_id == outbox_id);
             let mut view = View { own, engine };
             if let Some(revision @ OwnUpdate { alert: Some(alert), .. }) = revision
                 && view.find_link(revision)?.is_some()
             {
-                if revision.saved.is_none() || view.has_unsaved_end(alert)? {
+                if revision.saved.is_none()
+                    || !view.list_unsaved_ends(alert, own.get_next_order())?.is_disjoint(&reference_indexes)
+                {
                     continue;
                 }
-                for cancellation in view.list_cancellations(alert)? {
+                for cancellation in view.list_cancellations(alert, |index| reference_indexes.contains(&index))? {
                     accept_cancellation(own, engine, now, cancellation, None)?;
                 }
             }

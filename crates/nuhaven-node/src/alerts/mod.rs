@@ -16,7 +16,7 @@ mod own;
 mod revisions;
 mod rules;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use acceptance::{DerivationResult, TrackedUpdate};
@@ -31,6 +31,7 @@ use own::OwnAlerts;
 use parking_lot::Mutex;
 pub use revisions::StoredRevisions;
 pub use rules::{Derivation, StatedFields};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 /// The engine thread takes the lock of `own`, so no holder does I/O or unbounded work.
@@ -44,17 +45,26 @@ struct Indexes {
     is_own_complete: watch::Sender<bool>,
     own_request: Notify,
     /// The revisions that have left the end of an alert to an unsaved update, as in the log. It is locked after `own`.
-    unchecked_revisions: Mutex<BTreeMap<u64, (OutboxId, AlertName)>>,
+    unchecked_revisions: Mutex<BTreeMap<u64, UncheckedRevision>>,
     others: Mutex<OtherAlerts>,
     /// The number of requests for a pass over other members' alerts, and how many of them are served.
     requested_pass: watch::Sender<u64>,
     finished_pass: watch::Sender<u64>,
 }
 
+/// Its encoding is stored.
+#[derive(Clone, Serialize, Deserialize)]
+struct UncheckedRevision {
+    outbox_id: OutboxId,
+    /// An [`AlertName`].
+    name: [u8; 16],
+    /// The indexes in `revised_names` of the alerts that it has left to an earlier update.
+    reference_indexes: BTreeSet<usize>,
+}
+
 impl Alerts {
     pub fn new(recovered: &Recovered) -> Self {
         let revisions = Engine::decode_unchecked_revisions(recovered);
-        let revisions = revisions.map(|(number, (outbox_id, name))| (number, (outbox_id, AlertName(name))));
         Self(Arc::new(Indexes { unchecked_revisions: Mutex::new(revisions.collect()), ..Indexes::default() }))
     }
 

@@ -1,5 +1,7 @@
 //! The subject, the attributes and the links of an alert, and the entries that it ends. See `docs/formats.md`.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use nuhaven_formats::cap::{Alert, AlertName, AlertSummary};
 use nuhaven_formats::{Document, enclose_boxes};
@@ -125,19 +127,27 @@ impl<'a> View<'a, '_> {
         Ok(if entries.is_empty() { Vec::from_iter(newest) } else { entries })
     }
 
-    /// Lists the own alerts that `revision` revises, oldest reference first.
-    fn list_revised(&mut self, revision: &AlertSummary) -> Result<Vec<OwnCopy<'a>>, PublishError> {
+    /// Lists the own alerts that `revision` revises, oldest reference first. `is_selected` takes a reference's index.
+    fn list_revised(
+        &mut self,
+        revision: &AlertSummary,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> Result<Vec<OwnCopy<'a>>, PublishError> {
         let mut copies = Vec::new();
-        for (name, sent) in revision.iter_revised() {
+        for (_, (name, sent)) in revision.iter_revised().enumerate().filter(|&(index, _)| is_selected(index)) {
             let max_sent = revision.resolve_reference(name, sent, self.own.find_first_use(name));
             copies.extend(self.list_copies(name, |other| other.sent <= max_sent && revision.can_end(other))?);
         }
         Ok(copies)
     }
 
-    /// Lists the cancellations that must follow the accepted `revision`.
-    pub fn list_cancellations(&mut self, revision: &AlertSummary) -> Result<Vec<Cancellation>, PublishError> {
-        let entries = self.list_revised(revision)?.into_iter().filter(|copy| copy.is_entry);
+    /// Lists the cancellations that must follow the accepted `revision`. `is_selected` takes a reference's index.
+    pub fn list_cancellations(
+        &mut self,
+        revision: &AlertSummary,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> Result<Vec<Cancellation>, PublishError> {
+        let entries = self.list_revised(revision, is_selected)?.into_iter().filter(|copy| copy.is_entry);
         let cancellations =
             entries.map(|OwnCopy { values: AttributeValues { subject, priority, bbox, .. }, link, .. }| {
                 let values = AttributeValues { subject, cancel: true, priority, bbox, ..AttributeValues::default() };
@@ -146,19 +156,23 @@ impl<'a> View<'a, '_> {
         Ok(cancellations.collect())
     }
 
-    /// Returns whether an alert that `revision` references is ended only by updates that can still fail or be deleted.
-    pub fn has_unsaved_end(&mut self, revision: &AlertSummary) -> Result<bool, PublishError> {
-        let own = self.own;
-        for (order, alert) in revision.revised_names.iter().flat_map(|&name| own.iter_by_name(name)) {
-            let updates =
-                || alert.attributes.decode().subject.into_iter().flat_map(|subject| own.iter_by_subject(subject));
-            if updates().any(|(other, _)| other == order)
-                && self.find_first(updates())?.is_some_and(|(latest, _)| latest > order)
-            {
-                return Ok(true);
+    /// Returns the indexes of the references of `revision` whose alerts are ended only by updates before `end` that can
+    /// still fail or be deleted.
+    pub fn list_unsaved_ends(&mut self, revision: &AlertSummary, end: Order) -> Result<BTreeSet<usize>, PublishError> {
+        let (own, mut indexes) = (self.own, BTreeSet::new());
+        for (index, &name) in revision.revised_names.iter().enumerate() {
+            for (order, alert) in own.iter_by_name(name) {
+                let subject = alert.attributes.decode().subject;
+                let updates = subject.into_iter().flat_map(|subject| own.iter_by_subject(subject));
+                let updates = Vec::from_iter(updates.filter(|&(other, _)| other < end));
+                if updates.iter().any(|&(other, _)| other == order)
+                    && self.find_first(updates.into_iter())?.is_some_and(|(latest, _)| latest > order)
+                {
+                    indexes.insert(index);
+                }
             }
         }
-        Ok(false)
+        Ok(indexes)
     }
 }
 
@@ -210,7 +224,7 @@ impl Derivation {
     /// Completes `request`, which has the stated attributes and those that follow from the alert alone.
     pub(super) fn create_plan(&self, view: &mut View<'_, '_>, request: &PublishRequest) -> Result<Plan, PublishError> {
         let (mut values, mut warnings) = (request.attributes.decode(), Vec::new());
-        let revised = view.list_revised(&self.alert)?;
+        let revised = view.list_revised(&self.alert, |_| true)?;
         let earlier_copies = view.list_copies(self.alert.name, |other| self.alert.is_same(other))?;
         let replaced = earlier_copies.iter().chain(&revised).find(|copy| copy.is_entry);
 

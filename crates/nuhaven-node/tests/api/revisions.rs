@@ -213,6 +213,39 @@ fn retry_adds_the_cancellation_that_is_missing() {
 }
 
 #[test]
+fn deleted_cancellation_is_not_added_again_without_a_retry() {
+    for (restarts, repeats_request, has_unsaved_end) in
+        [(true, false, false), (true, true, false), (false, false, true)]
+    {
+        let mut network = Network::start(2, |_| {});
+        for name in ["flood", "storm", "road", "fire"] {
+            publish_alert(&network.nodes[0], &ALERT.replace("flood", name), &format!("subject={name}"));
+        }
+        let query = format!("timeout_ms=0&link={}", stop_voter_and_get_unstable_link(&mut network));
+        let node = &mut network.nodes[0];
+        let cancel_subject = |subject| node.post(&format!("/v1/messages?{query}&subject={subject}&cancel=true"));
+        let mut deleted_ids =
+            Vec::from_iter(has_unsaved_end.then(|| cancel_subject("road").expect_json::<Receipt>(202).outbox_id));
+        let merge = create_revision("flood-2", "Update", &["flood-1", "road-1", "storm-1"]);
+        for _ in 0..=usize::from(repeats_request) {
+            create_keyed_request(node, &merge, "a", &query).expect_status(202);
+        }
+        deleted_ids.push(list_receipts(node).pop().unwrap().outbox_id);
+        deleted_ids.iter().for_each(|id| _ = create_delete_request(node, id).expect_status(204));
+        if restarts {
+            node.stop();
+        }
+        network.start_stopped_nodes();
+        let node = &network.nodes[0];
+        wait_until("the cancellation", || !list_subjects(node).contains(&"road".to_owned()));
+        // After a start, a revision waits for the index, and the first check of the earlier revisions follows that.
+        publish_alert(node, &create_revision("fire-2", "Cancel", &["fire-1"]), "");
+        publish_update(node, "");
+        assert_eq!(list_subjects(node), ["storm", "flood"], "{:?}", (restarts, repeats_request, has_unsaved_end));
+    }
+}
+
+#[test]
 fn revision_ends_its_alert_although_an_earlier_sibling_is_deleted() {
     for (message_type, restarts, expected) in [
         ("Update", false, &["cap/ema@example.org/flood-3"][..]),
@@ -277,6 +310,9 @@ fn damaged_revision_that_waits_for_its_repair_blocks_no_new_alert() {
     assert_eq!(alert.attributes.subject.as_deref(), Some("cap/ema@example.org/storm-1"));
     let (replay, warnings) = publish_alert(node, ALERT, "");
     assert!(replay.attributes.subject.is_none() && warnings.concat().contains("supersedes"), "{warnings:?}");
+    wait_until("the problem", || node.find_problem("damaged_messages").is_some());
+    network.start_stopped_nodes();
+    wait_until("the repair", || network.nodes[0].find_problem("damaged_messages").is_none());
 }
 
 #[test]
@@ -442,4 +478,34 @@ fn known_issue_release_0_9_0_recognizes_the_retry_of_a_revision() {
     let (node, update) = (&network.nodes[0], create_revision("flood-2", "Update", &["flood-1"]));
     let receipt: Receipt = create_keyed_request(node, &update, "a", "timeout_ms=50000").expect_json(201);
     assert_eq!(publish_as_0_9_0(node, &update, "a", "expires=2120-01-09T05:00:00Z").id, receipt.id);
+}
+
+/// The request waits for an index that each start builds from all of the member's alerts.
+#[test]
+#[should_panic(expected = "recovering")]
+fn known_issue_a2_first_revision_after_a_start_waits_for_no_read_of_the_alerts() {
+    let mut network = Network::start(1, |_| {});
+    let node = &mut network.nodes[0];
+    publish_alert(node, ALERT, "");
+    node.stop();
+    let file_system = node.file_system.clone();
+    let _read_guard = file_system.block_reads(Some("replay"));
+    node.start();
+    node.wait_for_status("/readyz", 200);
+    create_request(node, CAP_MEDIA_TYPE, create_revision("flood-2", "Cancel", &["flood-1"]), "").expect_status(201);
+}
+
+/// A member without alerts indexes those of the others only for its first reference, which waits for at most 1 s.
+#[test]
+#[should_panic(expected = "have no link")]
+fn known_issue_a2_first_reference_to_another_member_gets_its_link_on_a_slow_disk() {
+    let mut network = Network::start(2, |_| {});
+    let (alert, _) = publish_alert(&network.nodes[1], ALERT, "");
+    network.nodes[0].wait_for_delivery(&alert.id);
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    let _read_guard = node.file_system.block_reads(Some("replay"));
+    let request = create_request(node, CAP_MEDIA_TYPE, create_revision("ack", "Ack", &["flood-1"]), "timeout_ms=50000");
+    assert_eq!(request.expect_json::<Receipt>(201).warnings, [""; 0]);
 }
