@@ -4,7 +4,16 @@
 
 import assert from "node:assert/strict";
 import { gzipSync } from "node:zlib";
-import { checkLayout, localNode, maxDatagramSizes, openState, remoteNode, repairTestnet, testPage } from "./browser.js";
+import {
+  PHONE,
+  checkLayout,
+  localNode,
+  maxDatagramSizes,
+  openState,
+  remoteNode,
+  repairTestnet,
+  testPage,
+} from "./browser.js";
 import { createMap } from "./samples.js";
 import { waitUntil } from "./testnet.js";
 
@@ -147,6 +156,21 @@ testPage("keeps the row under the pointer in position while entries arrive and e
   await page.locator("#thread").getByText("Road 1").waitFor();
   await rows.getByText("Road 1").waitFor({ state: "detached" });
 });
+
+// A touch screen reports no pointer before a tap. The inner assertion is expected to fail.
+testPage(
+  "known_issue_v25: keeps the row that is about to be tapped in position",
+  async (page) => {
+    await localNode.publishUpdate("subject=tapped/0", "Road 0");
+    const row = (await openState(page, "subject=tapped/*")).filter({ hasText: "Road 0" });
+    const position = await row.boundingBox();
+    await localNode.publishUpdate("subject=tapped/1&priority=urgent", "Road 1");
+    await page.getByText("2 current updates").waitFor();
+    const offset = Math.abs(Number((await row.boundingBox())?.y) - Number(position?.y));
+    assert.throws(() => assert.ok(offset <= 1, "the row has moved"), /the row has moved/);
+  },
+  PHONE,
+);
 
 testPage("returns from an entry to the same position", async (page) => {
   await publishEntries("scrolled", 40);

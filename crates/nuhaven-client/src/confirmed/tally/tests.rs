@@ -137,3 +137,14 @@ fn node_that_invents_checkpoint_entries_is_removed() {
     assert_eq!(take_decisions(&mut tally), [Decision::Overflow { node_index: 2 }]);
     assert_eq!(tally.nodes[2].statements.count_ranges(), 6);
 }
+
+/// The second record depends on the first only through one that the filter skips. Node 0 lies.
+#[test]
+#[should_panic(expected = "the liar has swapped the records")]
+fn known_issue_e2_liar_cannot_swap_records_that_depend_on_each_other_through_a_filtered_one() {
+    let (mut tally, keys) = (create_tally(3), [4, 5].map(|sender_id| (sender_id, create_key(1, 0).1)));
+    add_records(&mut tally, 0, &keys[1..]);
+    (1..3).for_each(|node_index| add_records(&mut tally, node_index, &keys));
+    let expected = keys.map(|key| Decision::Delivery(create_delivery(key)));
+    assert_eq!(take_decisions(&mut tally), expected, "the liar has swapped the records");
+}
