@@ -112,7 +112,7 @@ M for gaps and stalls, N for the node and its tools, Q for subscribers and the A
 [changed-tests-stripes](changed-tests-stripes.md) judges the tests that changed with the stripes, and the fixes of their review. [review-0.9.0](review-0.9.0.md) covers the later changes.
 [cost-of-state-and-lag-fixes](cost-of-state-and-lag-fixes.md) measures the fixes after 0.9.0, and [changed-tests-bug-round](changed-tests-bug-round.md) judges their tests and the oracle's exemptions.
 For the earlier fixes, [cost-of-fixes](cost-of-fixes.md) measures them together, and [changed-tests](changed-tests.md) judges the tests that they changed.
-[limits-and-contradictions](limits-and-contradictions.md) goes through the limits of release 0.2.0 that were weaker than its promises, and [remaining-limits](remaining-limits.md) through those of 0.9.0.
+[limits-and-contradictions](limits-and-contradictions.md) goes through the limits of release 0.2.0 that were weaker than its promises, and [remaining-limits](remaining-limits.md) and [limits-of-readers](limits-of-readers.md) through those of 0.9.0.
 
 ## Replaced designs
 

@@ -57,7 +57,7 @@ These are the rules since [E2 and E3](bug-E2-E3-confirmations.md), which also re
 |---|---|
 | Alters a record, or has over 2^20 gaps and checkpoint entries that others lack | Warns, and stops reading that node. It fails once fewer than `K` are left |
 | Omits a record | Warns 10 s after the others have sent it, whatever the node says. If it has reconnected since, the warning says that instead |
-| Answers 410 | Asks it for gaps instead, and goes on reading it |
+| Answers 410 | Asks it for gaps instead, and goes on reading it. If the 410 is about a mark, it [asks again](bug-E21-confirmations-drop-node-at-mark.md) |
 | Sends a record or gap that `K` others pass without it | Prints nothing. If they have only moved on to a later incarnation, it is kept, and printed as `late` should `K` send it |
 | Has a gap where no `K` agree | Prints a gap once `K` nodes have got there and the rest cannot change that. A node no longer counts after 10 s, unless it has sent a record in the last 10 to 20 s that was signed before the dispute began |
 | Disagrees without a gap, and neither side has `K` | Fails before that record once every node has answered, and names both sides |
