@@ -18,7 +18,7 @@ Deleted: `Outage`, the three backlog ages, `has_current_quorum`, `compute_missin
 | Probe only the committee | It tolerates 10 liars instead of 132 |
 | **Probe only where frames do not renew the proof (kept)** | Frames already carry their voter's clock. One probe ties that clock to this node's, and a busy node then needs no more |
 
-`lag_ms` stays 0 for a healthy node, because released clients take 0 for "caught up". The price is that a pure queueing delay of 2 to 5 s shows no lag, which 0.9.0 did show.
+`lag_ms` stays 0 for a healthy node, because released clients take 0 for "caught up". At first a pure queueing delay of 2 to 5 s therefore showed no lag, which [L10](bug-L10-queue-shows-no-lag.md) has fixed.
 
 ## What failed
 

@@ -11,17 +11,16 @@ use nuhaven_proto::types::{Class, MemberId, Now, SendQueues};
 
 use crate::network::{Network, RequestExt, wait_until};
 
-const MAX_DELAY: Duration = Duration::from_secs(10);
-
-/// Delays each packet by half of the uptime, up to [`MAX_DELAY`], as the queue of a congested downlink does.
+/// Delays each packet by half of the uptime, up to `max_delay`, as the queue of a congested downlink does.
 struct DelayedEngine {
     engine: Engine,
+    max_delay: Duration,
     packets: VecDeque<(Duration, MemberId, Class, Bytes)>,
 }
 
 impl Protocol for DelayedEngine {
     fn handle_packet(&mut self, now: Now, peer: MemberId, class: Class, bytes: Bytes) {
-        self.packets.push_back((now.monotonic + MAX_DELAY.min(now.monotonic / 2), peer, class, bytes));
+        self.packets.push_back((now.monotonic + self.max_delay.min(now.monotonic / 2), peer, class, bytes));
     }
 
     fn poll_output(&mut self, now: Now, queues: &dyn SendQueues, output: &mut Output) {
@@ -41,14 +40,32 @@ impl Protocol for DelayedEngine {
     }
 }
 
-#[test]
-fn node_in_state_ready_fails_the_readiness_check_while_it_lags() {
+fn start_with_delayed_node(max_delay: Duration) -> Network {
     let mut network = Network::create(7, |_| {});
-    network.nodes[0].start_with_hooks(|| Hooks {
-        wrap_engine: Box::new(|engine| Box::new(DelayedEngine { engine, packets: VecDeque::new() })),
+    network.nodes[0].start_with_hooks(move || Hooks {
+        wrap_engine: Box::new(move |engine| Box::new(DelayedEngine { engine, max_delay, packets: VecDeque::new() })),
         ..Hooks::default()
     });
     network.start_stopped_nodes();
+    network
+}
+
+#[test]
+fn node_reports_a_queue_of_three_seconds_as_lag() {
+    let network = start_with_delayed_node(Duration::from_secs(3));
+    let mut report_count = 0;
+    wait_until("50 consecutive reports of a lag over 2 s", || {
+        network.nodes[1].publish("update");
+        let status: Status = network.nodes[0].get("/v1/status").expect_json(200);
+        report_count = if status.state == NodeState::Ready && status.lag_ms > 2000 { report_count + 1 } else { 0 };
+        std::thread::sleep(Duration::from_millis(100));
+        report_count == 50
+    });
+}
+
+#[test]
+fn node_in_state_ready_fails_the_readiness_check_while_it_lags() {
+    let network = start_with_delayed_node(Duration::from_secs(10));
     let node = &network.nodes[0];
     wait_until("a lag over 6 s in state ready", || {
         network.nodes[1].publish("update");

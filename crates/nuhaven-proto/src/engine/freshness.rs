@@ -24,7 +24,7 @@ impl Engine {
         let counts = DeliveredCounts { appended: durable + self.count_unsynced_slots(), durable };
         // Liars can complete the votes for a message that is never delivered. A quorum's answers show that it is not stable.
         let is_unreported = |head| self.queries.is_unreported(head, samples, self.member_id);
-        self.proof_rounds.finish_rounds(counts, |target| {
+        self.proof_rounds.finish_rounds(now, counts, |target| {
             broadcast.is_target_pending(target)
                 && !broadcast.awaits_unavailable_message(target)
                 && !broadcast.find_undecided_dependency(target).is_some_and(is_unreported)

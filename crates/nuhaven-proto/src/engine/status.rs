@@ -79,7 +79,7 @@ impl Engine {
             problems: self.list_problems(),
             is_throttled: self.state() == NodeState::Ready && self.publisher.get_send_delay(now) > Some(THROTTLE_DELAY),
             is_fetching_state: self.is_fetching_state(),
-            lag: if self.state() == NodeState::Ready { freshness.get_lag(now) } else { freshness.get_age(now) },
+            lag: if self.state() == NodeState::Ready { freshness.get_overdue_age(now) } else { freshness.get_age(now) },
             backlog_messages: self.count_backlog(),
             sample_size: self.sample().len(),
             responsive_sample_size: self.liveness.responsive_count(),
@@ -96,7 +96,7 @@ impl Engine {
     fn count_backlog(&self) -> u64 {
         let (now, freshness) = (self.now.monotonic, self.get_freshness());
         let is_behind = self.state() != NodeState::Ready
-            || !freshness.get_lag(now).is_zero()
+            || !freshness.get_overdue_age(now).is_zero()
             || freshness.get_wait_time(now) > self.limits.stall_timeout;
         if is_behind { self.broadcast.backlog().committed + self.count_unsynced_slots() } else { 0 }
     }

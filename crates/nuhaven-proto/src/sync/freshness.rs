@@ -23,6 +23,8 @@ pub struct Freshness {
     has_proof: bool,
     /// The start of the oldest unfinished round.
     awaited_since: Option<Duration>,
+    /// Since then, each proof was older than [`RENEWAL_INTERVAL`] when its round finished.
+    late_since: Option<Duration>,
 }
 
 impl Freshness {
@@ -52,8 +54,15 @@ impl Freshness {
 
     /// Returns the age of the proof, or zero if it is valid and no round is overdue. Clients take zero for "up to date", and
     /// a healthy node's proof is up to a [`RENEWAL_INTERVAL`] and a round old.
-    pub fn get_lag(&self, now: Duration) -> Duration {
+    pub fn get_overdue_age(&self, now: Duration) -> Duration {
         if self.is_current(now) && !self.is_behind(now) { Duration::ZERO } else { self.get_age(now) }
+    }
+
+    /// Returns the lag that clients see. Unlike [`Self::get_overdue_age`], it shows a queue on the path, which delays the
+    /// votes as much as the messages, so that no round waits.
+    pub fn get_lag(&self, now: Duration) -> Duration {
+        let is_queued = self.late_since.is_some_and(|time| now > time + RENEWAL_INTERVAL);
+        if is_queued { self.get_age(now) } else { self.get_overdue_age(now) }
     }
 }
 
@@ -105,7 +114,7 @@ impl ProofRounds {
     }
 
     /// Finishes rounds in their order. `is_awaited` says whether a target must still be delivered.
-    pub fn finish_rounds(&mut self, counts: DeliveredCounts, is_awaited: impl Fn(Slot) -> bool) {
+    pub fn finish_rounds(&mut self, now: Duration, counts: DeliveredCounts, is_awaited: impl Fn(Slot) -> bool) {
         for round in &mut self.rounds {
             while round.targets.pop_if(|target| !is_awaited(*target)).is_some() {}
             if !round.targets.is_empty() {
@@ -116,6 +125,8 @@ impl ProofRounds {
         let is_durable = |round: &mut Round| round.delivered_count.is_some_and(|count| count <= counts.durable);
         while let Some(round) = self.rounds.pop_front_if(is_durable) {
             (self.freshness.current_as_of, self.freshness.has_proof) = (round.quorum_time, true);
+            let is_late = now > round.quorum_time + RENEWAL_INTERVAL;
+            self.freshness.late_since = is_late.then_some(self.freshness.late_since.unwrap_or(now));
         }
     }
 }
@@ -133,10 +144,21 @@ mod tests {
         let mut rounds = ProofRounds::new(Duration::ZERO);
         assert!(!rounds.get_freshness().is_current(SECOND));
         rounds.try_start_round(2 * SECOND, SECOND, Vec::new);
-        rounds.finish_rounds(SYNCED, |_| true);
+        rounds.finish_rounds(2 * SECOND, SYNCED, |_| true);
         let freshness = rounds.get_freshness();
         assert_eq!([5, 6, 7].map(|time| freshness.get_lag(time * SECOND).as_secs()), [0, 0, 6]);
         assert_eq!([6, 7].map(|time| freshness.is_current(time * SECOND)), [true, false]);
+    }
+
+    #[test]
+    fn queue_shows_as_lag_until_a_proof_is_on_time() {
+        let mut rounds = ProofRounds::new(Duration::ZERO);
+        let lags = [(3, 0), (4, 1), (5, 2), (6, 3), (7, 4), (8, 7)].map(|(now, quorum_time)| {
+            rounds.try_start_round(now * SECOND, quorum_time * SECOND, Vec::new);
+            rounds.finish_rounds(now * SECOND, SYNCED, |_| true);
+            rounds.get_freshness().get_lag(now * SECOND).as_secs()
+        });
+        assert_eq!(lags, [0, 0, 0, 3, 3, 0]);
     }
 
     #[test]
@@ -146,7 +168,7 @@ mod tests {
             rounds.try_start_round(index * SECOND, index * SECOND, || vec![create_slot(1, 1, index)]);
         }
         let ages = [(2, 0), (9, 2)].map(|(appended, durable)| {
-            rounds.finish_rounds(DeliveredCounts { appended, durable }, |target| target.index() > 2);
+            rounds.finish_rounds(10 * SECOND, DeliveredCounts { appended, durable }, |target| target.index() > 2);
             rounds.get_freshness().get_age(10 * SECOND).as_secs()
         });
         assert_eq!(ages, [10, 8]);
@@ -159,7 +181,7 @@ mod tests {
             rounds.try_start_round(index * SECOND, index * SECOND, || vec![create_slot(1, 1, index)]);
         }
         assert_eq!(rounds.rounds.len(), MAX_ROUND_COUNT);
-        rounds.finish_rounds(SYNCED, |_| false);
+        rounds.finish_rounds(1000 * SECOND, SYNCED, |_| false);
         assert_eq!(rounds.get_freshness().get_age(1000 * SECOND), Duration::ZERO);
     }
 }
