@@ -49,3 +49,19 @@ The model and `revisions.rs` of [A1](bug-A1-revision-hides-live-alert.md#test).
 
 A derivation thus takes about 0.16 ms. The first one after a start reads the entries and the log's alerts; an index on disk would avoid that, at the price of another format that 0.9.0 must tolerate.
 The publisher's process had 250 to 360 MB, which includes the state of both members. After a rollback to 0.9.0, a retry of a newer key has that release's comparison.
+
+## The first revision after a start
+
+The build read and scanned each current alert twice, from the log and from the state. It now takes an entry from the log's part of the index if that has it.
+One node with 100,000 own alerts of 1 KiB, a build with `opt-level = 1` on three busy cores, four alternating restarts each:
+
+| | Before | After |
+|---|---|---|
+| From `/readyz` until the revision is saved | 3.7, 2.4, 2.6, 1.8 s | 2.0, 1.4, 1.4, 1.1 s |
+| CPU time of the process until then | 3.4, 2.6, 2.9, 2.1 s | 1.8, 1.8, 1.7, 1.5 s |
+
+That misses the 50 ms. The profile before the change was flat: no function of the node had over 5%. Ready after 0.4 s, the node would have about 5 µs per alert for the read, the scan and three tree insertions.
+A lookup of the referenced subject alone is wrong: it cannot show that no revision has taken that subject or superseded the new alert. Only an index on disk can reach 50 ms, and it was not built. It must detect a restore, a fetch and updates that 0.9.0 has published after a rollback.
+
+The wait for other members' alerts stays at 1 s. Their index starts with the newest, so only a reference to an older one loses its link. A longer wait would let a hostile member's alerts delay an urgent revision, and an index at every node would cost members without alerts up to 262,144 entries.
+The two `known_issue_a2` tests show both waits.

@@ -12,7 +12,8 @@ use nuhaven_proto::engine::OutboxEntry;
 use nuhaven_proto::message::{AttributeValues, OutboxId, PayloadEncoding};
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::{
-    CurrentState, Cursor, Delivery, Direction, Entry, EntryBody, Filter, ReadError, ReadOptions, Reader, StateSelection,
+    CurrentState, Cursor, Delivery, Direction, Entry, EntryBody, Filter, ReadError, ReadOptions, Reader, SelectedEntry,
+    StateSelection,
 };
 use tokio::time::timeout;
 
@@ -236,11 +237,18 @@ impl Follower {
             updates.iter().for_each(|update| progress.revisions.insert_revision(update));
             updates.into_iter().for_each(|update| saved.insert_history(update));
         }
-        let apply_entry = |update| {
-            progress.revisions.insert_predecessors(&saved, &update);
+        let (indexed, unindexed): (Vec<SelectedEntry>, Vec<_>) =
+            selection.entries.iter().partition(|entry| saved.find_saved(entry.get_slot().seq).is_some());
+        let mut apply_entry = |saved: &mut OwnAlerts, update| {
+            progress.revisions.insert_predecessors(saved, &update);
             saved.apply_saved(update);
         };
-        self.read_entries(&selection, &filter, convert_record, apply_entry).await?;
+        self.read_entries(&unindexed, &filter, convert_record, |update| apply_entry(&mut saved, update)).await?;
+        for entries in indexed.chunks(STATE_READ_COUNT) {
+            let updates = entries.iter().filter_map(|entry| saved.find_saved(entry.get_slot().seq).cloned());
+            Vec::from_iter(updates).into_iter().for_each(|update| apply_entry(&mut saved, update));
+            tokio::task::yield_now().await;
+        }
         progress.revisions.iter_updates().for_each(|update| saved.insert_history(update));
         if !is_complete(&selection) {
             self.mark_outdated(progress);
@@ -334,7 +342,7 @@ impl Follower {
         if is_requested && !progress.has_entries && self.reader.lacks_history() {
             let selection = self.select_alerts(None).await?;
             if is_complete(&selection) {
-                self.read_entries(&selection, &filter, convert, |alert| insert(alert, false)).await?;
+                self.read_entries(&selection.entries, &filter, convert, |alert| insert(alert, false)).await?;
                 progress.has_entries = true;
             }
         }
@@ -350,12 +358,12 @@ impl Follower {
     /// Each step occupies a thread of the log's readers only briefly.
     async fn read_entries<T: Send + 'static>(
         &self,
-        selection: &StateSelection,
+        entries: &[SelectedEntry],
         filter: &Filter,
         convert: impl Fn(Cursor, &Delivery) -> Option<T> + Copy + Send + 'static,
         mut insert: impl FnMut(T),
     ) -> Result<(), ReadError> {
-        for entries in selection.entries.chunks(STATE_READ_COUNT) {
+        for entries in entries.chunks(STATE_READ_COUNT) {
             let (state, entries, filter) = (self.state.clone(), entries.to_vec(), filter.clone());
             let read = self.handle.read_log(move || {
                 let records = state.read_entries(&entries, &filter)?;

@@ -129,6 +129,10 @@ impl OwnAlerts {
         copies.find(|update| key_hashes.contains(&Some(update.outbox_id.key_hash)))
     }
 
+    pub fn find_saved(&self, seq: Seq) -> Option<&OwnUpdate> {
+        self.updates.get(&Order::Saved(seq))
+    }
+
     pub fn find_unsaved(&self, key_hash: KeyHash) -> Option<(Order, &OwnUpdate)> {
         self.unsaved_by_key.get(&key_hash).map(|&order| (order, &self.updates[&order]))
     }

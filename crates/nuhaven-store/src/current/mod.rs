@@ -69,6 +69,11 @@ pub struct SelectedEntry {
 }
 
 impl SelectedEntry {
+    /// That of the original.
+    pub fn get_slot(&self) -> Slot {
+        self.slot
+    }
+
     /// The bytes that reading it takes.
     pub fn get_size(&self) -> usize {
         self.location.size as usize
