@@ -96,8 +96,10 @@ impl Schedule {
             let status = simulation.get_engine(node).get_status();
             let (state, lag, problems, outbox_count) =
                 (status.state, status.lag, status.problems, status.outbox_messages);
-            // The oracle judges each failure.
-            let has_problem = problems.iter().any(|problem| !matches!(problem, Problem::FailedUpdates(_)));
+            // The oracle judges each failure, and each record that a reader lacks. A repair can wait for a silent member.
+            let has_problem = problems
+                .iter()
+                .any(|problem| !matches!(problem, Problem::FailedUpdates(_) | Problem::DamagedMessages(_)));
             if state != NodeState::Ready || !lag.is_zero() || has_problem || outbox_count > 0 {
                 let message = format_args!(
                     "node {node} ends in state {state:?} with lag {lag:?}, {outbox_count} unsaved updates and problems {problems:?}"
