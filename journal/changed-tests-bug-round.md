@@ -52,6 +52,7 @@ The rule stays, because such a run has failed anyway. The promises had omitted t
 | `goodput_holds_when_disks_are_the_limit` passed by its seed | Eight seeds take 1.2 to 1.7 s now. `fourfold_disk_overload_keeps_totality` runs four more |
 | `first_pulls_*` judges the median of 15 seeds | **The product misses the old limit**: 5 of 15 seeds exceed 39.3 s, the slowest with 42.8 s. An expected failure applies it to every seed |
 | `satellite_node_catches_up_at_link_speed` runs one seed | **The product misses the limit** with seeds 2 and 4, by 0.1 and 0.4 s. An expected failure runs further seeds |
+| `holder_that_crashes_during_*` got 2.5 s more after a cut-off response | **The product misses the old limit** of 14 s in 4 of 12 crash times, with 14.5 s. An expected failure has that limit |
 | `goodput_holds_when_cpus_are_the_limit` accepted late deliveries | It was already strict again, with eight more seeds |
 | Nothing tested a widened data directory | Every file of the store in it has mode 600. The directory's mode is the operator's, because a shared volume needs group access |
 | M61's seed and `drop-capture` are deleted | Not restored. A seed now selects another schedule, and partners are fixed. `withheld_backlogs_after_a_long_partition_*` has M61's faults |
@@ -65,6 +66,7 @@ The rule stays, because such a run has failed anyway. The promises had omitted t
 | f8c0a024, `window_closes_while_the_oldest_message_is_overdue` | As strict in kind: open before the target, exactly the minimum after it. The ages are 30 ms apart instead of 100. The open size is a lower bound, because windows no longer start infinite |
 | c15b97c7, `stop_voter_and_get_unstable_link` | As strict. It has the same steps in the same order, and no assertion changed |
 | 31a25415, `bursts_behind_a_policer_*` | Stricter. Both old cases remain, the limit is 6 s instead of 9.6, and the precondition 4,668 ms instead of 4,600. For the new bucket of 1 MB, 6 s is 2.1 times the least time |
+| bb857d03, `quiet_network_with_satellites_*` | Stricter for voters, and **weaker** for the satellite observer, which may report a real lag in 7 of 15 seeds. An expected failure has the old assertion |
 
 ## Intermittent tests
 

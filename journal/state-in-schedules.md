@@ -37,7 +37,7 @@ In half of these, the Byzantine members overflow their share, some with timestam
 
 | New rule | Mutations that it catches |
 |---|---|
-| A sender at its ceiling loses no entry by one clock, and is named if it overflows | The sender's clock alone, the receiver's clock alone, an overflow that names nobody |
+| A sender at its ceiling loses no entry by one clock, and is named if it overflows | An overflow that names nobody. It also caught a deletion by either clock alone, until [that named the sender](bug-C15-fast-clocks-leave-state-complete.md); a test of the store does now |
 | An honest sender is named only if history may be lost | A sender that ignores its share, a lowered share that lowers the ceiling |
 | `state_full` needs more than the smallest share, and publishes nothing | A share of one entry |
 | The fold, while only the liars and one honest member answer | Each of the two listing thresholds one too low, an omission that ends an entry |

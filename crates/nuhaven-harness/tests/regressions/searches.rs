@@ -677,6 +677,19 @@ fn holder_that_crashes_during_a_catch_up_is_awaited_for_the_next_and_for_the_def
     assert!(run.is_ready(RETURNING), "gaps {:?}", run.list_gaps(RETURNING));
 }
 
+/// The previous test without its extension. The delay decides whether the crash cuts off a response.
+#[test]
+#[should_panic(expected = "known issue M81")]
+fn known_issue_m81_response_that_a_crash_cuts_off_delays_the_gap() {
+    for delay_ms in (0..1000).step_by(50) {
+        let mut run = start_catch_up_from_one_holder();
+        run.run_for(delay_ms);
+        run.apply_operations(&[Kill], &[HOLDER]);
+        run.run_for(GAP_TIMEOUT_MS - 1000 + 2 * TOTALITY_MS);
+        assert!(run.is_ready(RETURNING), "known issue M81: delay_ms {delay_ms}");
+    }
+}
+
 #[test]
 fn holder_that_stops_serving_is_not_awaited_for_each_part_of_a_full_backlog() {
     let mut run = start_catch_up_from_one_holder();

@@ -137,6 +137,16 @@ fn quiet_network_with_satellites_and_observers_reports_no_lag() {
     assert!(lagging_seeds.len() <= 7, "the median seed reports a lag: lagging_seeds {lagging_seeds:?}");
 }
 
+#[test]
+#[should_panic(expected = "known issue L1")]
+fn known_issue_l1_satellite_observer_of_a_quiet_network_reports_a_lag_with_some_seeds() {
+    for seed in 1..=30 {
+        let options = format!("{SATELLITE_NETWORK} --behavior silent --rate 1 --duration 30 --seed {seed}");
+        let [.., observer] = measure_alarms(&options);
+        assert!(observer.max_lag.is_zero(), "known issue L1: seed {seed}: {observer:?}");
+    }
+}
+
 /// Pulling a payload over a satellite link can take over 2 s, and that lag is real.
 #[test]
 fn load_and_attackers_cause_a_lag_only_where_a_message_is_two_seconds_late() {
