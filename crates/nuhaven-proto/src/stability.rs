@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::sample::{Samples, Voter};
+use crate::timeouts::LAG_TIMEOUT;
 use crate::types::{MemberId, MessageId, Slot};
 use crate::wire::{ChainReport, MAX_STABILITY_SLOTS, Target};
 
@@ -59,12 +60,46 @@ pub struct Stability {
     has_new_reports: bool,
     /// No query is due before this.
     due_at: Option<Duration>,
+    /// The voters that have restarted since they last included an honest one.
+    restarted_voters: BTreeMap<MemberId, Voter>,
+    /// The slot that is asked for again after those restarts, and the time from which its lack at a quorum shows a loss.
+    recheck: Option<(Slot, Duration)>,
 }
 
 impl Stability {
     /// Forgets all reports, because the sample has changed or they are in doubt.
     pub fn clear(&mut self) {
-        *self = Self::default();
+        *self = Self {
+            restarted_voters: std::mem::take(&mut self.restarted_voters),
+            recheck: self.recheck,
+            ..Self::default()
+        };
+    }
+
+    /// Asks again for `last_own`, this member's last delivered slot, once an honest voter has restarted. All voters may have
+    /// been restored from backups, and fewer restarts cannot make a quorum lack a stable slot.
+    pub fn record_restart(&mut self, now: Duration, samples: &Samples, voter: Voter, last_own: Option<Slot>) {
+        self.restarted_voters.insert(voter.member, voter);
+        if !samples.has_honest_voter(self.restarted_voters.values().copied()) {
+            return;
+        }
+        self.restarted_voters.clear();
+        let Some(slot) = last_own else { return };
+        // A slot that was never stable may still be spreading.
+        let deadline = if self.is_stable(Subject::Slot, slot) { now } else { now + LAG_TIMEOUT };
+        self.recheck = self.recheck.filter(|&(pending, _)| pending == slot).or(Some((slot, deadline)));
+        self.stable_ends.remove(&Subject::Slot.to_key(slot));
+        self.inquiries.remove(&Subject::Slot.to_key(slot));
+    }
+
+    /// Returns true once if a quorum has lost the slot of [`Self::record_restart`]. A later `last_own` shows that it has not.
+    pub fn poll_loss(&mut self, now: Duration, samples: &Samples, last_own: Option<Slot>) -> bool {
+        self.recheck.take_if(|&mut (slot, _)| Some(slot) != last_own);
+        let Some((slot, deadline)) = self.recheck else { return false };
+        let is_stable = self.request(now, Subject::Slot, slot);
+        let is_lost = !is_stable && now >= deadline && self.is_refuted_by_quorum(samples, slot);
+        self.recheck.take_if(|_| is_stable || is_lost);
+        is_lost
     }
 
     /// Returns one more than the highest index that is known to be stable in the chain of `slot`.

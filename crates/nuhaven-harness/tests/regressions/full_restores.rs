@@ -122,6 +122,42 @@ fn update_that_one_backup_retains_and_one_has_pruned_is_delivered_or_in_a_gap() 
     assert!(ALL_NODES.iter().all(|&node| run.simulation.get_engine(node).get_status().lag.is_zero()));
 }
 
+/// Restores the voters from backups that lack the last update of an observer, which keeps running. Returns that update too.
+fn restore_voters_behind_observer(mut script: Script, delay_ms: u64) -> (Run, u32) {
+    let voters = &ALL_NODES[1..];
+    (script.options.state, script.options.observers) = (true, [SENDER].into());
+    let mut run = script.start_run();
+    run.publish_update(SENDER);
+    run.run_for(STABILITY_MS);
+    run.apply_operations(&[Snapshot, Restart], voters);
+    run.run_for(RESTORE_TIMEOUT_MS);
+    let lost = run.publish_update(SENDER);
+    run.wait_until(TOTALITY_MS, 100, |run| has_publication(run, &ALL_NODES, lost));
+    run.run_for(delay_ms);
+    run.apply_operations(&[Rollback, Restart], voters);
+    run.run_for(RESTORE_TIMEOUT_MS);
+    (run, lost)
+}
+
+/// With a `delay_ms` of 0, the observer has not yet found its update stable.
+#[test]
+fn restored_voters_regain_the_update_of_an_idle_observer() {
+    for delay_ms in [0, STABILITY_MS] {
+        let (run, lost) = restore_voters_behind_observer(Script::new(ALL_NODES.len()), delay_ms);
+        assert!(has_publication(&run, &ALL_NODES, lost), "delay_ms {delay_ms}");
+    }
+}
+
+/// The voters get no reports from an observer.
+#[test]
+#[should_panic(expected = "known issue B6")]
+fn known_issue_b6_restored_voters_name_the_observer_that_has_pruned_its_lost_update() {
+    let script = Script::new(ALL_NODES.len()).with_retention(MAX_AGE_MS, &ALL_NODES[1..]);
+    let (run, _) = restore_voters_behind_observer(script, STABILITY_MS);
+    let answer = run.simulation.get_state_answer(1).expect("precondition: the state is available");
+    assert_eq!(answer.incomplete_senders, [SENDER], "known issue B6");
+}
+
 /// The voters echo the sender's saved updates only until they promise its next term, so it must carry the rest.
 #[test]
 fn saved_updates_of_the_newest_backup_spread_before_the_stall_timeout() {

@@ -13,7 +13,7 @@ use crate::roster::Role;
 use crate::storage::{DeliveryNotes, Gap, Purpose, Record};
 use crate::types::{MemberId, MessageId, MessageRef, SendQueues};
 use crate::votes::{Announcer, FrameResult};
-use crate::wire::{Frame, FrameRequest, Packet};
+use crate::wire::{Frame, FrameRequest, Packet, StreamPosition};
 
 /// Frames take at most this share of the uplink.
 const VOTE_UPLINK_SHARE: f64 = 0.3;
@@ -126,7 +126,7 @@ impl Engine {
                                 position,
                                 self.subscriptions.get_applied_position(voter),
                             );
-                            if position.stream != previous.stream {
+                            if previous != StreamPosition::default() && position.stream != previous.stream {
                                 self.handle_stream_change(voter);
                             }
                         }

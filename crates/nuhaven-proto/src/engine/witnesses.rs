@@ -6,17 +6,9 @@
 use super::Engine;
 use crate::current_state::GapCause;
 use crate::fence::{Claim, PrepareCount, Proposal};
-use crate::sample::Voter;
 use crate::types::{MemberId, MessageRef, Slot};
 
 impl Engine {
-    /// `voter` has started a new stream of frames, as it does after each restart.
-    pub(super) fn handle_stream_change(&mut self, voter: Voter) {
-        if self.proposer.get_only_voter() == Some(voter.member) {
-            self.run_publisher(|publisher, context| publisher.recheck_deliveries(context));
-        }
-    }
-
     /// Returns whether the `Prepare` waits for the messages that witnesses name. Once none arrives any more, it skips the
     /// missing ancestor of their highest proposal, so that the next count holds that proposal.
     pub(super) fn poll_witness_fetch(&mut self, count: &PrepareCount) -> bool {
