@@ -57,7 +57,7 @@ impl CarriedUpdates {
     }
 
     /// Returns the updates up to `carrier`, which is in the same chain, or `None` if these end before it.
-    fn truncate(&self, carrier: Slot) -> Option<Self> {
+    pub fn truncate(&self, carrier: Slot) -> Option<Self> {
         let mut later_count = self.last_carrier.index().checked_sub(carrier.index())?;
         let mut seqs = self.last_origin_seqs.iter().copied();
         let last_seq = seqs.find_map(|seq| {

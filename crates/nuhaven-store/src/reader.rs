@@ -5,6 +5,7 @@ use std::sync::{Arc, atomic::Ordering};
 use nuhaven_proto::recorded::UpdateChain;
 use nuhaven_proto::storage::{FinishedLookup, Found, Lookup};
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Slot};
+use nuhaven_proto::wire::CarriedUpdates;
 
 use crate::block::FORMAT_VERSION;
 use crate::entry::{StoredDelivery, StoredEntry};
@@ -77,14 +78,16 @@ impl Reader {
         self.shared.state.read().log.recorded.get_chains(sender).to_vec()
     }
 
-    /// Returns the slot of the original in a delivered carrier, also if that is a repeat. `None` if the carrier is pruned or
-    /// in a gap, unless it is the last of its chain whose original is known.
+    /// Returns the slot of the original in a delivered carrier, also if that is a repeat. For a carrier that is pruned or
+    /// in a gap, it counts back from the last of its chain whose original is known, and is `None` without one.
     pub fn find_origin(&self, carrier: Slot) -> Result<Option<Slot>, ReadError> {
-        let last = self.shared.state.read().log.last_carriers.get(&carrier.chain()).copied();
-        Ok(match last {
-            Some((slot, origin)) if slot == carrier => Some(origin),
-            _ => self.shared.find_delivery(Key::Slot(carrier))?.and_then(|(_, delivery)| Some(delivery.carried?.slot)),
-        })
+        if let Some((_, delivery)) = self.shared.find_delivery(Key::Slot(carrier))? {
+            return Ok(delivery.carried.map(|origin| origin.slot));
+        }
+        let log = &self.shared.state.read().log;
+        let Some(&(last, origin)) = log.last_carriers.get(&carrier.chain()) else { return Ok(None) };
+        let updates = CarriedUpdates::new(&log.recorded, last, origin).and_then(|updates| updates.truncate(carrier));
+        Ok(updates.and_then(|updates| updates.iter_last_origins().last()).or((last == carrier).then_some(origin)))
     }
 
     /// The positions that retention prunes together with `position`. `None` if it has done so.

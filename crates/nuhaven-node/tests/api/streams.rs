@@ -511,6 +511,26 @@ fn gap_over_carriers_is_reported_only_to_a_client_without_a_later_update() {
     assert_eq!(checkpoint.entries().count(), 1);
 }
 
+/// The carriers hold the updates of two chains. The client ignores `origin_seq`, and has stopped at one of them.
+#[test]
+fn pruned_carrier_in_a_checkpoint_covers_exactly_the_updates_up_to_it() {
+    let mut sender = Sender::new();
+    let originals = sender.sign_chains(2);
+    let carriers = sender.restart(originals.len(), true);
+    let mut log = Log::new(&sender, &carriers);
+    let last = prune_records(&mut log, &mut sender).pop().unwrap().header().slot();
+    for (index, carrier) in carriers.iter().enumerate() {
+        let mut checkpoint = Checkpoint::default();
+        [carrier.header().slot(), last].into_iter().for_each(|slot| checkpoint.advance(0, slot.seq.0));
+        let mut stream =
+            log.open_stream(&checkpoint, StreamOptions { accept_gap: true, ..Default::default() }).unwrap();
+        let lines = log.read_lines(&mut stream, Duration::from_secs(60)).unwrap();
+        let skipped_seqs = lines.iter().filter_map(StreamLine::get_seq_range).flat_map(|(_, seqs)| seqs);
+        let expected = originals[index + 1..].iter().map(|original| original.header().slot().seq.0);
+        assert!(skipped_seqs.eq(expected), "index {index}: {lines:?}");
+    }
+}
+
 #[test]
 fn carrier_that_never_arrives_is_ignored() {
     let mut sender = Sender::new();

@@ -64,7 +64,7 @@ impl Publisher {
         }
     }
 
-    /// Asks again for the own deliveries, because the only voter has restarted and may have been restored.
+    /// Asks again for the own deliveries, because a quorum has lost one of them, as after a restore of the voters.
     pub fn recheck_deliveries(&mut self, context: &mut Context<'_>) {
         context.stability.clear();
         (self.stall, self.is_base_confirmed) = (Stall::new(self.voting_time), false);

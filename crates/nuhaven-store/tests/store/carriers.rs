@@ -98,7 +98,7 @@ fn cursor_stays_valid_while_only_repeats_after_it_are_pruned() {
 }
 
 #[test]
-fn origin_of_the_last_carrier_outlives_pruning() {
+fn origins_of_carriers_outlive_pruning() {
     let disk = MemoryFileSystem::default();
     let (store, originals, carriers) = write_log(&disk);
     let list_origins = |store: &TestStore| {
@@ -110,7 +110,7 @@ fn origin_of_the_last_carrier_outlives_pruning() {
     let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MIN_MAX_BYTES, ..Config::new(2) }).unwrap();
     store.deliver_messages(&create_chain(1, 0..100, 3000));
     let store = TestStore::open(&disk, 3);
-    assert_eq!(list_origins(&store), [None, None, expected[2]]);
+    assert_eq!(list_origins(&store), expected);
     assert_eq!(store.reader.get_pruned_frontier().1[0], expected[2].unwrap());
 }
 
