@@ -42,8 +42,8 @@ A stream now reads the stored aliases once, at its start, and only if the client
 
 The [manual](../docs/api.md#checkpoints) has the summary.
 
-A client that ignores `origin_seq` works too. A heartbeat with that number follows each such record, and a node derives it from a stored `seq`. If the node has pruned or skipped
-that `seq`, or lacks it after a wait of 20 s, it ignores the entry. That client can then get those updates again, or a 410 for them.
+A client that ignores `origin_seq` works too. A heartbeat with that number follows each such record, and a node derives it from a stored `seq`. If the node has skipped
+that `seq` without learning its update, or lacks it after a wait of 20 s, it ignores the entry. That client can then get those updates again, or a 410 for them.
 
 On a filtered stream, heartbeats with `last_seen` entries come before the first record from each later log segment, on first reaching the end of the log, and then at least every 5 minutes while the log grows.
 

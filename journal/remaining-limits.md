@@ -11,7 +11,7 @@ Each was judged again at 67b73a1f, by reading (model-labelled). None was run aga
 | K11 | A retry is a second update after a step back of over a day, or after a slow clock is corrected while the node is down | The node sees the same readings in a harmless run: a wrong reading of 2099, or an outage. [Refusing in both](key-horizon.md) refuses every unknown key for good in the first. In the second it was built, and refused the requests in flight at a crash. It takes an expired key in addition |
 | K13 | History of releases up to 0.6.0 shows an update twice | [No complete fix](old-copies-and-damage.md): those headers do not say that they are copies. The doubtful records have `possible_duplicate` |
 | K14 | A marked checkpoint misses a fork at a node that has pruned the fork and skipped part of the ancestry | That node has no header of either, so it cannot tell a fork from an ancestor. [Refusing](checkpoint-marks.md#options) gives 410 for nearly every checkpoint at every new node. A fork needs a broken precondition |
-| K15 | A client that ignores `origin_seq` gets repeats or 410 if the node has pruned its entry's `seq` | Only the pruned carrier maps that `seq` to an update. Keeping the map takes memory per carrier without a bound, and a guess could skip updates. The shipped clients send `origin_seq` |
+| K15 | A client that ignores `origin_seq` gets repeats or 410 if the node has pruned its entry's `seq` | [Fixed since](bug-K15-pruned-carrier-in-checkpoint.md), unless the node has never learned that carrier's update |
 | K27 | An equivocating key gets two ids under one `origin_seq` after a steep step or pruning | After a steep step, no honest voter of the new quorum need have seen the first id. After pruning, a fix needs every id forever: 5.5 GB a day at 2,000 updates/s. Refusing renumbered carriers would block honest senders for good |
 | K32 | A hand-written configuration without token sections or markers accepts the default tokens | It equals a valid released configuration. [Refusing it](bug-N8-removed-tokens-return.md) was built, and stopped upgraded nodes |
 | K48 | A disk loss around a key change or a steep step can fork a sender | The fence needs its quorum to share an honest member with the one that decided. Only a handover by the old quorum ensures that, and it would forbid revoking dead members |
