@@ -5,7 +5,9 @@ A model-labelled review of the oracle and of the tests that changed after releas
 
 ## Exemptions of the oracle
 
-Each narrowed rule has a unit test, except the two of limit 2. All scripted simulations and the schedules 0 to 105 passed with them.
+Each narrowed rule has a unit test, except the two of limit 2. The scripted simulations and the schedules 0 to 105 passed with them.
+
+Of 300 new schedules on ba585d97, seed 7700293 failed, by 0.25 s. Most nodes had slow links until 11.3 s, and 23 had restarted in a loop under 20% loss. Node 15, which had not, lacked a quorum from 13 s on, and was cut off from 15.8 to 17.0 s. That is untraced.
 
 | Exemption | Now |
 |---|---|
@@ -67,6 +69,8 @@ The rule stays, because such a run has failed anyway. The promises had omitted t
 | c15b97c7, `stop_voter_and_get_unstable_link` | As strict. It has the same steps in the same order, and no assertion changed |
 | 31a25415, `bursts_behind_a_policer_*` | Stricter. Both old cases remain, the limit is 6 s instead of 9.6, and the precondition 4,668 ms instead of 4,600. For the new bucket of 1 MB, 6 s is 2.1 times the least time |
 | bb857d03, `quiet_network_with_satellites_*` | Stricter for voters, and **weaker** for the satellite observer, which may report a real lag in 7 of 15 seeds. An expected failure has the old assertion |
+| 7e8b026f, `lowered_limit_keeps_the_newest_keys_*` | As strict. Only the precondition changed, from two files to one above 2 MiB, which is what the test is about |
+| 1ef00608, `known_issue_m5_maps_*` | Stricter. Four seeds with a configured uplink must now pass. The expected failure keeps its workload, limit and precondition, and searches 32 seeds |
 
 ## Intermittent tests
 
