@@ -128,3 +128,18 @@ Three early findings were mistakes of the new rules: a wrong table of areas, rec
 
 No independent check has run over 32 daemons, where stripes and true samples begin, nor lost unsynced writes of subjects and batches.
 Do the promises hold among 40 to 60 daemons, at and above capacity, through power losses? The cores that one machine can spare beside its builds give no valid time limit at that size, and a killed process keeps its page cache. About 64 cores should answer it.
+
+**Result** (31a25415, by a tester who had not written the code; model-labelled). They held, apart from the [search for pruned history](../README.md#known-issues) and one avoidable error.
+Forty honest and ten hostile daemons ran on 12 hosts of 4 cores, for 37 core-hours, with a round trip of 60 ms, 10 ms of jitter and 0.3% loss. Clients used batches, subjects, links, urgent updates, retries and deletions.
+
+| Load and faults | Updates | Result |
+|---|---|---|
+| 1,000/s, the brief's mix, three power losses of all honest hosts and three of one, a partition | 78,782 | No violation |
+| Up to 12,000/s, `mixed`, power losses | 308,098 | No violation. The goodput peaked at about 8,000/s, and recovered |
+| Wipes, restores, 1,500 IOPS, three power losses of all honest hosts | 76,852 | No violation, and 393 explicit `outcome_unknown` failures |
+| Floods, 32 to 48 MiB of history, wipes, power losses | 37,690 | A restart after a wipe failed 5,801 queued updates. One sender was still stalled at the end |
+| Floods by members that retain more than the honest ones | 236,745 | A wiped node delivered 7 of 193,000 messages in 183 s |
+| Five controls, with honest members or equal retention | 921,963 | No violation. Wiped nodes were ready in 4 to 16 s |
+
+About 87,000 comparisons of states had no mismatch, and about 190,000 answers of `/readyz` were never stale. The checker read every record at its node, and compared a sixteenth of them, the final heads and the states between hosts.
+It was not tested with altered records, exempted the `late` records of hostile senders, and measured no latency. One restore of all nodes, of 12 on one machine, left a node with an extra update and another state, without a mark. That is untraced.

@@ -88,6 +88,7 @@ fn create_probe_reply(context: &mut Context, peer: MemberId, probe: &Probe) -> P
         position: context.votes.get_position(peer).map(|position| StreamPosition { number: u64::MAX, ..position }),
         is_voting: true,
         is_cut_off: false,
+        is_fetching_state: false,
         is_leaf: peer.index() % 4 == 1,
         evidence_digest: context.rng.random(),
         promise: Some(PromiseAge { term: u32::MAX, age_millis: 0 }),

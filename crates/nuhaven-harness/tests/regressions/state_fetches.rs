@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
-use nuhaven_proto::engine::{FailureCause, Link, PublishRequest};
+use nuhaven_proto::engine::{FailureCause, Link, Mode, PublishRequest};
 use nuhaven_proto::message::{AttributeValues, Content};
-use nuhaven_proto::types::Class;
+use nuhaven_proto::types::{Class, MemberId};
 use nuhaven_proto::wire;
 
 use crate::script::{STALL_TIMEOUT_MS, Script, TOTALITY_MS, contains_bytes, create_content};
@@ -43,6 +43,30 @@ fn queued_cancellation_of_a_fetched_entry_does_not_wait_for_the_entries_of_other
     run.run_for(3 * TOTALITY_MS);
     assert!(has_dropped_entry.load(Ordering::Relaxed), "precondition: the sender fetches the other entry");
     assert!(run.iter_deliveries(other_sender).any(|delivery| delivery.header.links().eq([closure])));
+}
+
+#[test]
+fn member_that_fetches_the_state_has_not_caught_up() {
+    const WITHHELD_TEXT: &str = "a pruned entry";
+    let wiped = 0;
+    let mut script = Script::new(7).with_retention(1000, &[]);
+    script.options.state = true;
+    let mut run = script.start_run();
+    run.publish_request(1, create_entry(WITHHELD_TEXT, false)).unwrap();
+    run.run_for(4 * TOTALITY_MS);
+    run.drop_packets(&[wiped], |packet| contains_bytes(packet, WITHHELD_TEXT.as_bytes()));
+    run.apply_operations(&[Wipe, Restart], &[wiped]);
+    for expected in [false, true] {
+        for _ in 0..3 {
+            run.run_for(TOTALITY_MS);
+            run.simulation.get_engine(1).poll_ready_members();
+        }
+        assert_eq!(run.simulation.get_engine(wiped).mode(), Mode::Voting);
+        let is_counted =
+            [wiped, 1].map(|node| run.simulation.get_engine(node).poll_ready_members().contains(&MemberId(0)));
+        assert_eq!(is_counted, [expected; 2]);
+        run.pass_all_packets();
+    }
 }
 
 /// The update first waits for a fence, and then for its attributes, which depend on the state.

@@ -209,8 +209,7 @@ impl<'a> Batch<'a> {
 
 /// Returns whether the engine can accept `request` before it can check its links or its share, and then refuse it.
 fn has_deferred_check(engine: &Engine, request: &PublishRequest) -> bool {
-    engine.get_sender_state() == NodeState::Ready
-        && (engine.state() == NodeState::Recovering || engine.is_fetching_state())
+    (engine.state() == NodeState::Recovering || engine.is_fetching_state())
         && (!request.links.is_empty() || request.attributes.decode().subject.is_some())
 }
 

@@ -31,6 +31,7 @@ impl Engine {
             position: self.get_announcer(peer).renew_subscription(now, peer),
             is_voting: self.get_permission() == Permission::All,
             is_cut_off: self.liveness.is_disconnected(),
+            is_fetching_state: self.is_fetching_state(),
             is_leaf: !self.relay.is_relay(),
             evidence_digest: self.broadcast.evidence().digest(),
             promise: self.get_promise_age(peer),
@@ -79,6 +80,7 @@ impl Engine {
             return;
         }
         self.liveness.record_cut_off(peer, reply.is_cut_off);
+        self.liveness.record_state_fetch(peer, reply.is_fetching_state);
         self.relay.record_leaf(peer, reply.is_leaf);
         self.compare_evidence(peer, reply.evidence_digest);
     }

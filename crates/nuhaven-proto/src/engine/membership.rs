@@ -59,8 +59,8 @@ impl Engine {
     /// Returns the members of the sample that have caught up, and asks the others again.
     pub fn poll_ready_members(&mut self) -> Vec<MemberId> {
         let is_ready = |&member: &MemberId| match member == self.member_id {
-            true => self.recovery.is_none(),
-            false => self.liveness.has_replied(member) && self.liveness.is_voting(self.now.monotonic, member),
+            true => self.recovery.is_none() && !self.is_fetching_state(),
+            false => self.liveness.has_caught_up(self.now.monotonic, member),
         };
         let (ready, others): (Vec<_>, Vec<_>) = self.sample().iter().copied().partition(is_ready);
         self.liveness.request_probes(others);

@@ -164,6 +164,9 @@ pub struct ProbeReply {
     /// The responder's promise to the prober's key, if its process has got that request. Release 0.9.0 states none.
     #[serde(deserialize_with = "decode_appended_field")]
     pub promise: Option<PromiseAge>,
+    /// Whether the responder has yet to fetch entries of the current state. It is absent if false.
+    #[serde(deserialize_with = "decode_appended_field", skip_serializing_if = "std::ops::Not::not")]
+    pub is_fetching_state: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
