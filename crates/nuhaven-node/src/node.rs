@@ -11,7 +11,7 @@ use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_store::{DiskFileSystem, FileSystem};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::alerts::{Alerts, Follower, StoredRevisions};
+use crate::alerts::{Alerts, Follower};
 use crate::api::{self, Tokens};
 use crate::config::Config;
 use crate::config_check::IMPLICIT_TOKENS_WARNING;
@@ -122,7 +122,7 @@ pub fn run_until(
     let disk = DiskMonitor::new(config)?;
     let roster = rosters.current().roster().clone();
     let clock = Clock::new(hooks.clock_offset_ms);
-    let (log_state, revisions) = (LogState::new(&recovered), StoredRevisions::new(&recovered));
+    let log_state = LogState::new(&recovered);
     let alerts = Alerts::new(&recovered);
     let setup = Setup {
         settings: config.to_settings(),
@@ -165,7 +165,7 @@ pub fn run_until(
         reader: reader.clone(),
         state: state.clone(),
     };
-    runtime.spawn(follower.follow_log(revisions));
+    runtime.spawn(follower.follow_log());
     runtime.spawn(report_incomplete_senders(state.clone(), handle.clone()));
     runtime.spawn(disk.clone().report_space(handle.clone()));
     let reloader = Reloader {

@@ -61,6 +61,7 @@ impl TrackedUpdate {
         request: &PublishRequest,
     ) -> Result<UpdateStatus, PublishError> {
         let own = &mut *self.alerts.0.own.lock();
+        self.alerts.store_predecessors(own, engine, &self.alert);
         let Some(derivation) = &self.derivation else {
             return accept_update(
                 own,
@@ -128,6 +129,13 @@ impl TrackedUpdate {
 }
 
 impl Alerts {
+    /// It must precede the signing of `alert`, which can replace the only copy of a pruned predecessor in the current state.
+    fn store_predecessors(&self, own: &OwnAlerts, engine: &mut Engine, alert: &Option<AlertSummary>) {
+        let mut revisions = self.0.revisions.lock();
+        revisions.insert_predecessors(own, alert);
+        revisions.store_changes(engine);
+    }
+
     /// Derives each tentative update from the complete index and the updates before it, and lets the engine sign it.
     ///
     /// The index counts as complete from the same step on, so no revision follows an update that is still tentative.
@@ -136,6 +144,7 @@ impl Alerts {
         let tentative_ids = BTreeSet::from_iter(engine.list_tentative_updates());
         for (order, mut update) in if tentative_ids.is_empty() { Vec::new() } else { own.take_unsaved() } {
             if result.is_ok() && tentative_ids.contains(&update.outbox_id) {
+                self.store_predecessors(own, engine, &update.alert);
                 result = settle_update(own, engine, &mut update);
             }
             own.insert_unsaved(order, update);

@@ -20,7 +20,6 @@ use tokio::time::timeout;
 use super::Alerts;
 use super::others::MAX_ALERT_COUNT;
 use super::own::{Order, OwnAlerts, OwnUpdate};
-use super::revisions::StoredRevisions;
 use super::rules::Derivation;
 use crate::api::{ApiResult, expand_prefix, wait_until_durable};
 use crate::driver::Handle;
@@ -86,7 +85,6 @@ struct OwnProgress {
     /// That of the current state at the last build, if own entries were lost. A later fetch may find them.
     partial_generation: Option<u64>,
     built_name_count: usize,
-    revisions: StoredRevisions,
 }
 
 #[derive(Default)]
@@ -100,27 +98,23 @@ struct OtherProgress {
 
 impl Follower {
     /// Runs until the node stops.
-    pub async fn follow_log(self, revisions: StoredRevisions) {
-        futures_util::future::join(self.clone().follow_own_alerts(revisions), self.follow_other_alerts()).await;
+    pub async fn follow_log(self) {
+        futures_util::future::join(self.clone().follow_own_alerts(), self.follow_other_alerts()).await;
     }
 
     /// The log and the current state report the errors that a pass gets.
-    async fn follow_own_alerts(self, revisions: StoredRevisions) {
-        let mut progress = OwnProgress { revisions, ..OwnProgress::default() };
+    async fn follow_own_alerts(self) {
+        let mut progress = OwnProgress::default();
         loop {
             if let Err(error) = self.update_own(&mut progress).await {
                 tracing::debug!(error = error.0.detail, "cannot update the index of own alerts");
             }
-            let changes = progress.revisions.take_changes();
-            if !changes.is_empty() {
+            if self.alerts.0.revisions.lock().has_changes() {
+                let alerts = self.alerts.clone();
                 // It fails only if the engine has stopped.
                 _ = self
                     .handle
-                    .call(move |event_loop| {
-                        changes
-                            .into_iter()
-                            .for_each(|(seq, revision)| event_loop.engine().store_revision(seq, revision));
-                    })
+                    .call(move |event_loop| alerts.0.revisions.lock().store_changes(event_loop.engine()))
                     .await;
             }
             _ = timeout(UPDATE_INTERVAL, self.alerts.0.own_request.notified()).await;
@@ -234,13 +228,13 @@ impl Follower {
         while saved.count_names() < MAX_HISTORY_NAME_COUNT
             && let Some((updates, _)) = self.read_page(&mut range, &filter, Direction::Backward, convert_record).await?
         {
-            updates.iter().for_each(|update| progress.revisions.insert_revision(update));
+            updates.iter().for_each(|update| self.alerts.0.revisions.lock().insert_revision(update));
             updates.into_iter().for_each(|update| saved.insert_history(update));
         }
         let (indexed, unindexed): (Vec<SelectedEntry>, Vec<_>) =
             selection.entries.iter().partition(|entry| saved.find_saved(entry.get_slot().seq).is_some());
-        let mut apply_entry = |saved: &mut OwnAlerts, update| {
-            progress.revisions.insert_predecessors(saved, &update);
+        let apply_entry = |saved: &mut OwnAlerts, update: OwnUpdate| {
+            self.alerts.0.revisions.lock().insert_predecessors(saved, &update.alert);
             saved.apply_saved(update);
         };
         self.read_entries(&unindexed, &filter, convert_record, |update| apply_entry(&mut saved, update)).await?;
@@ -249,7 +243,8 @@ impl Follower {
             Vec::from_iter(updates).into_iter().for_each(|update| apply_entry(&mut saved, update));
             tokio::task::yield_now().await;
         }
-        progress.revisions.iter_updates().for_each(|update| saved.insert_history(update));
+        let stored_updates = Vec::from_iter(self.alerts.0.revisions.lock().iter_updates());
+        stored_updates.into_iter().for_each(|update| saved.insert_history(update));
         if !is_complete(&selection) {
             self.mark_outdated(progress);
         }
@@ -274,10 +269,10 @@ impl Follower {
             match self.read_page(&mut range, &filter, Direction::Forward, convert_record).await {
                 Ok(None) => break,
                 Ok(Some((updates, false))) => {
-                    updates.iter().for_each(|update| progress.revisions.insert_revision(update));
+                    updates.iter().for_each(|update| self.alerts.0.revisions.lock().insert_revision(update));
                     let mut own = self.alerts.0.own.lock();
                     for update in updates {
-                        progress.revisions.insert_predecessors(&own, &update);
+                        self.alerts.0.revisions.lock().insert_predecessors(&own, &update.alert);
                         own.apply_saved(update);
                     }
                     progress.cursor = Some(range.start);

@@ -29,7 +29,7 @@ use nuhaven_proto::types::MessageId;
 use others::OtherAlerts;
 use own::OwnAlerts;
 use parking_lot::Mutex;
-pub use revisions::StoredRevisions;
+use revisions::StoredRevisions;
 pub use rules::{Derivation, StatedFields};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -46,6 +46,8 @@ struct Indexes {
     own_request: Notify,
     /// The revisions that have left the end of an alert to an unsaved update, as in the log. It is locked after `own`.
     unchecked_revisions: Mutex<BTreeMap<u64, UncheckedRevision>>,
+    /// It is locked after `own`.
+    revisions: Mutex<StoredRevisions>,
     others: Mutex<OtherAlerts>,
     /// The number of requests for a pass over other members' alerts, and how many of them are served.
     requested_pass: watch::Sender<u64>,
@@ -64,8 +66,9 @@ struct UncheckedRevision {
 
 impl Alerts {
     pub fn new(recovered: &Recovered) -> Self {
-        let revisions = Engine::decode_unchecked_revisions(recovered);
-        Self(Arc::new(Indexes { unchecked_revisions: Mutex::new(revisions.collect()), ..Indexes::default() }))
+        let unchecked_revisions = Mutex::new(Engine::decode_unchecked_revisions(recovered).collect());
+        let revisions = Mutex::new(StoredRevisions::new(recovered));
+        Self(Arc::new(Indexes { unchecked_revisions, revisions, ..Indexes::default() }))
     }
 
     pub fn is_own_complete(&self) -> bool {

@@ -90,9 +90,9 @@ impl StoredRevisions {
         }
     }
 
-    /// Adds the alerts of `own` that `update` revises, and the oldest one whose identifier it reuses with a later time.
-    pub fn insert_predecessors(&mut self, own: &OwnAlerts, update: &OwnUpdate) {
-        let Some(alert) = &update.alert else { return };
+    /// Adds the alerts of `own` that `alert` revises, and the oldest one whose identifier it reuses with a later time.
+    pub fn insert_predecessors(&mut self, own: &OwnAlerts, alert: &Option<AlertSummary>) {
+        let Some(alert) = alert else { return };
         let revised = alert.revised_names.iter().flat_map(|&name| own.iter_by_name(name));
         revised.for_each(|(_, revised)| self.insert_update(revised));
         if let Some((_, first)) = own.iter_by_name(alert.name).next_back()
@@ -122,8 +122,16 @@ impl StoredRevisions {
         }
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.added_seqs.is_empty() || !self.removed_seqs.is_empty()
+    }
+
+    pub fn store_changes(&mut self, engine: &mut Engine) {
+        self.take_changes().into_iter().for_each(|(seq, revision)| engine.store_revision(seq, revision));
+    }
+
     /// Returns the arguments of the calls to [`Engine::store_revision`] that are due, in order.
-    pub fn take_changes(&mut self) -> Vec<(Seq, Option<Revision>)> {
+    fn take_changes(&mut self) -> Vec<(Seq, Option<Revision>)> {
         let added =
             std::mem::take(&mut self.added_seqs).into_iter().map(|seq| (seq, self.revisions.get(&seq).cloned()));
         self.removed_seqs.drain(..).map(|seq| (seq, None)).chain(added).collect()

@@ -328,6 +328,33 @@ fn second_part_of_a_split_inherits_the_filters_of_a_pruned_alert_after_a_restart
     assert_eq!((east.attributes.priority, east.attributes.bbox), (alert.attributes.priority, west.attributes.bbox));
 }
 
+/// Restarts right after `successor` is saved, which follows the pruning of the urgent `ALERT`.
+fn restart_after_successor_of_pruned_alert(successor: &str) -> Network {
+    let mut network = Network::start(1, set_minimal_age);
+    publish_alert(&network.nodes[0], ALERT, "priority=urgent");
+    wait_until_pruned(&network.nodes[0]);
+    create_request(&network.nodes[0], CAP_MEDIA_TYPE, successor, "timeout_ms=50000").expect_status(201);
+    stop_and_extend_retention(&mut network.nodes[0]);
+    network.start_stopped_nodes();
+    network
+}
+
+#[test]
+fn restart_right_after_a_revision_keeps_the_priority_of_its_pruned_alert() {
+    let network = restart_after_successor_of_pruned_alert(&create_revision("west", "Update", &["flood-1"]));
+    let east = create_revision("east", "Update", &["flood-1"]);
+    // Without an `<info>`, its own priority is routine.
+    let east = east.split("<info>").next().unwrap().to_owned() + "</alert>";
+    assert_eq!(publish_alert(&network.nodes[0], &east, "").0.attributes.priority, Priority::Urgent);
+}
+
+#[test]
+fn restart_right_after_a_reused_identifier_keeps_its_pruned_first_use() {
+    let network = restart_after_successor_of_pruned_alert(&set_sent_year(ALERT, 2021));
+    publish_alert(&network.nodes[0], &set_sent_year(&create_revision("flood-2", "Cancel", &["flood-1"]), 2022), "");
+    assert_eq!(list_subjects(&network.nodes[0]), [SUBJECT]);
+}
+
 #[test]
 fn pruning_changes_neither_a_subject_nor_a_retry() {
     let mut network = Network::start(4, set_minimal_age);
