@@ -64,7 +64,7 @@ A model-labelled review found the first four by reading. The last appeared in on
 ## Exact rules
 
 - An observer's weight is `min(1, ceil(voters / 5) / observers)`. It scales its derived reserved rate, its credit, its reserved allowance and its turn among pulls.
-- Observers have their own pool of allowances and their own limit of disk reads, each a fifth of the voters'. They divide an eighth of the echo windows of a hostile fifth: 76,800 messages and 1.25 GiB. One with a larger reserved share of the budget gets that share.
+- Observers have their own pool of allowances and their own limit of disk reads, each a fifth of the voters'. They divide an eighth of the echo windows of a hostile fifth: 76,800 messages and 1.25 GiB.
 - The feed takes at most 5% of the uplink and 1.25 MB/s, counting 400 bytes per packet. By calculation, 2,000 observers that all subscribe to one voter at full size and peak get a frame every 16 s.
 - An observer recovers from the reports of a quorum of its sample, and then keeps only its committee. It probes each committee member at least every 15 s.
 - It gets no fence requests, and so cannot see that a voter has restarted. Instead it repeats its `Prepare` to one voter per second, which restores a lost promise within 50 minutes at 3,000 voters.

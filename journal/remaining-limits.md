@@ -24,6 +24,7 @@ Each was judged again at 67b73a1f, by reading (model-labelled). None was run aga
 | | Limit | Outcome |
 |---|---|---|
 | K23 | A node on 1 Mbit/s pulls updates that are still being pushed | [Fixed](bug-K23-pull-duplicates-slow-push.md) once the node knows its link. Before that, a quarter of the seeds still fall behind; the attempts are there |
+| X3 | One of 2,000 observers cannot use its reserved rate | The [attempt](bug-X3-observer-misses-reserved-rate.md#the-attempt) stalled that observer at a rollback, and was undone. It needs a required wire version |
 | K28 | A hostile root repeats a stalled message's offer, and a partner that alters large shards is banned late | Open; nothing was built. By reasoning, remembering each offer takes memory per retry without a bound, refusing offers of stored messages removes stripes from honest retries after a partition, and a threshold on the nonce's epoch lets a root block those retries once it has wrapped. Finding false shards without the messages needs error correction, whose 10 spare shards locate five liars of the six expected |
 | K29 | Undecided messages with a ready vote stay in memory, and the bound exceeds 512 MB | Open, and not attempted. Such a message may have been delivered elsewhere, so it cannot be dropped. Charging it to the key's next window would let liars [block an honest sender](bug-R21-old-echo-windows.md), since they can complete its echo quorum at one node only. A fix must move those versions to disk |
 | K31 | An outdated node that hears only retired keys notices no change, a retired key's message with ready votes is delivered, and a refused version can spread | No fix without a handover. The first node gets the same packets as in a run without the change. The message may have been delivered elsewhere before the change, so refusing it breaks totality. [R27](bug-R27-rotated-key-spreads-refused-roster.md) has the third argument, and a fix that was undone |

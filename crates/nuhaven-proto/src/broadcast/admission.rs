@@ -128,12 +128,6 @@ impl Broadcast {
         self.roster.members.get(sender.index()).map_or_else(Window::default, |member| self.windows.get_window(member))
     }
 
-    /// See [`EchoWindows::get_legacy_window`].
-    pub fn get_legacy_window(&self, sender: MemberId) -> Window {
-        let member = self.roster.members.get(sender.index());
-        member.map_or_else(Window::default, |member| self.windows.get_legacy_window(member))
-    }
-
     /// Returns the header of another version in the slot of `reference`, which `peer` has sent.
     pub fn poll_other_header(
         &self,

@@ -188,10 +188,6 @@ impl Engine {
             evidence: self.broadcast.evidence(),
             samples: self.broadcast.samples(),
             echo_window: self.broadcast.get_window(self.member_id),
-            granted_window: match self.hop_delays.is_quorum_upgraded() {
-                true => self.broadcast.get_window(self.member_id),
-                false => self.broadcast.get_legacy_window(self.member_id),
-            },
             stability: &mut self.stability,
             state: self.current_state.as_mut(),
             log: self.durability.log(),

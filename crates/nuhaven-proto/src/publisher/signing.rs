@@ -242,7 +242,7 @@ impl Publisher {
             self.flight.pop_unsent();
         }
         if context.quorum_version < context.rosters.current_version()
-            || !self.flight.has_room(now, context.limits, context.granted_window)
+            || !self.flight.has_room(now, context.limits, context.echo_window)
         {
             return None;
         }

@@ -28,9 +28,8 @@ pub struct HopDelayEstimator {
     min_interval: Duration,
     sampled_at: Duration,
     /// The last delay that each voter has stated, and its arrival time. Indexed by [`Voter::number`].
-    reports: Vec<(Option<Duration>, Duration)>,
+    reports: Vec<(Duration, Duration)>,
     estimate: Duration,
-    is_quorum_upgraded: bool,
 }
 
 impl HopDelayEstimator {
@@ -43,11 +42,6 @@ impl HopDelayEstimator {
     /// link does not count, because that loses packets, whose repair must stay prompt.
     pub fn get_adjacent_delay(&self) -> HopDelay {
         to_hop_delay(self.estimate.max(self.cpu_delay))
-    }
-
-    /// Whether the last frames of a quorum have stated a delay, and so come from releases after 0.9.0.
-    pub fn is_quorum_upgraded(&self) -> bool {
-        self.is_quorum_upgraded
     }
 
     /// The least interval of batches and frames. While this node and a quorum wait for their CPUs, a decision loses more time
@@ -86,7 +80,7 @@ impl HopDelayEstimator {
     pub fn record_frame(&mut self, now: Duration, voter: Voter, delay: Option<Duration>) {
         let number = usize::from(voter.number);
         self.reports.resize(self.reports.len().max(number + 1), Default::default());
-        self.reports[number] = (delay, now);
+        self.reports[number] = (delay.unwrap_or_default(), now);
     }
 
     /// Returns the delay within which `quorum_size` of `voters` work. A silent one may be idle or too slow to send frames, so
@@ -97,15 +91,11 @@ impl HopDelayEstimator {
         voters: impl Iterator<Item = Voter>,
         quorum_size: usize,
     ) -> HopDelay {
-        let mut stated_count = 0;
         let get_delay = |voter: Voter| {
             let (delay, received_at) = self.reports.get(usize::from(voter.number)).copied().unwrap_or_default();
-            stated_count += usize::from(delay.is_some());
-            let delay = delay.unwrap_or_default();
             if now < received_at + REPORT_LIFETIME { delay } else { delay.min(self.own_delay) }
         };
         let mut delays = Vec::from_iter(voters.map(get_delay));
-        self.is_quorum_upgraded = stated_count >= quorum_size;
         let rank = quorum_size.min(delays.len()).checked_sub(1);
         self.estimate = rank.map_or(Duration::ZERO, |rank| *delays.select_nth_unstable(rank).1);
         to_hop_delay(self.estimate)
