@@ -143,3 +143,15 @@ fn repeated_deletions_do_not_use_up_the_incarnations_of_their_sender() {
     }
     assert_eq!(terms.len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue O11")]
+fn known_issue_o11_deletion_at_a_cut_off_node_survives_a_disk_loss() {
+    let mut run = Script::new(5).start_run();
+    let (_, retry, outbox_id) = queue_reply(&mut run);
+    run.simulation.get_engine(SENDER).delete_update(outbox_id).unwrap();
+    run.run_for(TOTALITY_MS);
+    run.apply_operations(&[Wipe, Heal, Restart], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    assert!(run.publish_request(SENDER, retry).is_err(), "known issue O11");
+}

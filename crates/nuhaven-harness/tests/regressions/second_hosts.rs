@@ -112,3 +112,26 @@ fn restart_keeps_the_queue_of_a_replacement_host_whose_last_update_is_pruned() {
     run.run_for(3 * TOTALITY_MS);
     assert_eq!((run.list_failure_causes(SENDER), run.list_updates(1).len()), (vec![], 2));
 }
+
+/// The cut-off host starts after the fence of the other one, whose clock is behind.
+#[test]
+#[should_panic(expected = "known issue O10")]
+fn known_issue_o10_update_of_a_later_cut_off_host_does_not_follow_a_newer_one() {
+    let mut run = Script::new(5).start_run();
+    run.run_for(5000);
+    run.apply_operations(&[Partition], &[SENDER]);
+    run.simulation.apply_action(&Action::StartClone { node: SENDER });
+    run.publish_request(SENDER, create_queued_request()).unwrap();
+    run.run_for(1000);
+    run.resume_other_process(SENDER);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: -HOUR_MICROS });
+    run.apply_operations(&[Heal], &[SENDER]);
+    run.run_for(5000);
+    let newer = run.publish_request(SENDER, create_content("open", &[])).unwrap().reference.unwrap();
+    run.run_for(5000);
+    assert_eq!(run.list_updates(1), [newer], "precondition");
+    run.resume_other_process(SENDER);
+    run.simulation.apply_action(&Action::SetClock { node: SENDER, offset_micros: 0 });
+    run.run_for(15_000);
+    assert_eq!(run.list_updates(1), [newer], "known issue O10");
+}
