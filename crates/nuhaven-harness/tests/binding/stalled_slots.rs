@@ -191,10 +191,9 @@ fn count_recovery_steps(advance_step: Option<usize>) -> usize {
 
 /// The decision arrives while the recovery pulls the hint, after it has stopped waiting for the unconfirmed messages.
 #[test]
-#[should_panic(expected = "known issue M59")]
-fn known_issue_m59_recovery_awaits_an_unconfirmed_target_again() {
+fn recovery_awaits_an_unconfirmed_target_only_once() {
     let step_count = count_recovery_steps(None);
     let repeated_step_count = count_recovery_steps(Some(step_count - 10));
     // One query round of 400 ms is allowed for the decision.
-    assert!(repeated_step_count <= step_count + 20, "known issue M59: {repeated_step_count} steps, not {step_count}");
+    assert!(repeated_step_count <= step_count + 20, "{repeated_step_count} steps, not {step_count}");
 }

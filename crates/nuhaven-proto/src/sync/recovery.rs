@@ -113,7 +113,7 @@ impl Recovery {
         list_targets: impl FnOnce() -> Vec<Slot>,
         is_pending: impl Fn(Slot) -> bool,
     ) {
-        if self.vote_quorum.record_answers(now, has_quorum, has_stragglers) {
+        if self.vote_quorum.record_answers(now, has_quorum, has_stragglers) && self.round != Some(HintRound::Final) {
             let targets = self.targets.get_or_insert_with(list_targets);
             self.pending_targets = targets.iter().copied().filter(|&target| is_pending(target)).collect();
         }
