@@ -1,6 +1,5 @@
 //! The undelivered versions of one chain, which is one incarnation of a sender under one roster version.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::compaction::Compaction;
 use super::records::LinkCheck;
+use super::split_deque::SplitDeque;
 use super::tally::{Planes, Tally, WordMasks};
 use super::voter_ends::VoterEnds;
 use crate::config::Window;
@@ -77,7 +77,7 @@ pub struct Chain {
     /// The id before the head, unless it is inside a gap.
     pub last_id: Option<MessageId>,
     /// Sorted by index.
-    pub versions: VecDeque<Version>,
+    pub versions: SplitDeque<Version>,
     /// Known from the first verified header.
     pub signing_key: Option<[u8; 32]>,
     pub thresholds: Option<Thresholds>,
@@ -127,6 +127,8 @@ pub struct Chain {
     /// The slots to evaluate, or all of them.
     pub changed_indexes: SmallVec<[u32; 4]>,
     pub are_all_changed: bool,
+    /// A lookup of its sender has finished since the last evaluation.
+    pub has_finished_lookup: bool,
     /// A slot has had several versions.
     pub is_forked: bool,
     pub compaction: Compaction,
@@ -222,7 +224,7 @@ impl Chain {
 
     pub fn get_signed_end_up_to(&self, max_end: u32) -> u32 {
         let mut end = self.next_index;
-        for version in &self.versions {
+        for version in self.versions.iter() {
             if version.index > end || end == max_end {
                 break;
             }
@@ -239,11 +241,6 @@ impl Chain {
         let others = self.find_slot(index);
         let position = others.end;
         self.is_forked |= !others.is_empty();
-        // Doubling the capacity of every full window would take 200 MB.
-        let length = self.versions.len();
-        if length == self.versions.capacity() {
-            self.versions.reserve_exact((length / 8).max(length.clamp(1, 16)));
-        }
         self.versions.insert(position, Version { index, id, ..Version::default() });
         self.link_version(position + 1);
         self.mark_changed(position);
@@ -284,7 +281,7 @@ impl Chain {
             self.versions[position].follows_previous = follows_previous;
         }
         if self.is_compacted() {
-            self.update_tally_distances(position.saturating_sub(1));
+            self.update_tally_distances(position.saturating_sub(1)..position + 1);
         }
     }
 
@@ -390,7 +387,7 @@ impl Chain {
     /// that enters the sample sends its earlier votes, except for this node itself, which is `member_id`.
     pub fn recount_votes(&mut self, samples: &Samples, removed_bitmap: &[u64], member_id: MemberId) {
         self.voter_ends = VoterEnds::default();
-        for version in &mut self.versions {
+        for version in self.versions.iter_mut() {
             for (word, planes, bits) in std::mem::take(&mut version.tally).list_words() {
                 version.tally.add(WordMasks::new(samples, word), planes, bits & !removed_bitmap[word]);
             }
@@ -428,7 +425,7 @@ impl Chain {
     pub fn advance(&mut self, now: Duration, last_index: u32, last_id: Option<MessageId>) {
         while self.versions.front().is_some_and(|version| version.index <= last_index) {
             self.set_stored_size(0, 0);
-            self.versions.pop_front();
+            self.versions.remove(0);
         }
         if last_index + 1 >= self.awaited_end {
             (self.awaited_since, self.awaited_end) = (now, self.ends.voted);

@@ -11,6 +11,7 @@
 //! A node thus holds at most [`MAX_TALLY_COUNT`] tallies and headers, four per chain, and those that it has added since
 //! the last compaction. [`MAX_ADDED_BYTES`] limits the last term.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Broadcast;
@@ -90,15 +91,24 @@ impl Chain {
         }
     }
 
-    /// Call it for a compacted chain after any change of the positions or links from `first_position` on.
-    pub fn update_tally_distances(&mut self, first_position: usize) {
-        for position in first_position..self.versions.len() {
-            self.versions[position].tally_distance = match self.find_prev(position) {
-                _ if self.versions[position].index < self.get_tally_end() => 0,
-                Some(prev) => self.versions[prev].tally_distance.saturating_add((position - prev) as u32),
-                None if self.versions[position].tally_distance == NO_TALLY => NO_TALLY,
-                None => 0,
-            };
+    /// Call it for a compacted chain after any change of the versions or links in `positions`. Without a fork, a distance
+    /// depends only on the preceding one, so the update ends at the first later one that is unchanged.
+    pub fn update_tally_distances(&mut self, positions: Range<usize>) {
+        for position in positions.start..self.versions.len() {
+            let distance = self.compute_tally_distance(position);
+            let is_unchanged = std::mem::replace(&mut self.versions[position].tally_distance, distance) == distance;
+            if is_unchanged && position >= positions.end && !self.is_forked {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn compute_tally_distance(&self, position: usize) -> u32 {
+        match self.find_prev(position) {
+            _ if self.versions[position].index < self.get_tally_end() => 0,
+            Some(prev) => self.versions[prev].tally_distance.saturating_add((position - prev) as u32),
+            None if self.versions[position].tally_distance == NO_TALLY => NO_TALLY,
+            None => 0,
         }
     }
 
@@ -141,7 +151,7 @@ impl Chain {
                 self.uncounted_end = self.uncounted_end.max(version.index + 1);
             }
         }
-        self.update_tally_distances(0);
+        self.update_tally_distances(0..self.versions.len());
         let released = self.versions.iter_mut().filter(|version| version.tally_distance > 0);
         released.for_each(|version| version.tally = Tally::default());
     }

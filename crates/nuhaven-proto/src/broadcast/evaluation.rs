@@ -11,10 +11,13 @@ use super::rules::{Facts, PrevState, Quorums, apply_rules};
 use crate::history::{History, MAX_LOOKUPS_PER_SENDER};
 use crate::message::Header;
 use crate::params::Thresholds;
-use crate::types::{MessageRef, Seq, Slot, Votes};
+use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
 
 /// The deliveries whose lookups one chain starts at once.
 const MAX_PARALLEL_DELIVERY_LOOKUPS: usize = 32;
+/// Of the versions that are delivered elsewhere, a finished lookup starts the evaluation of only the first. Otherwise
+/// the time of a catch-up would grow with the square of its length.
+const MAX_CHECKED_BACKLOG_COUNT: usize = 16 * MAX_LOOKUPS_PER_SENDER;
 const DELIVERED_PREV: PrevState = PrevState { is_echoed: true, is_ready: true, is_committed: true, is_delivered: true };
 const VOTED_PREV: PrevState = PrevState { is_delivered: false, ..DELIVERED_PREV };
 
@@ -49,6 +52,12 @@ impl Broadcast {
             if std::mem::take(&mut chain.are_all_changed) {
                 (0..chain.versions.len()).for_each(|position| chain.mark_changed(position));
             }
+            if std::mem::take(&mut chain.has_finished_lookup) {
+                let backlog_end = chain.find_slot(chain.ends.delivered).start;
+                let positions =
+                    (0..backlog_end.min(MAX_CHECKED_BACKLOG_COUNT)).chain(backlog_end..chain.versions.len());
+                positions.for_each(|position| chain.mark_changed(position));
+            }
             let quorums = self.get_quorums(&chain);
             chain.changed_indexes.sort_unstable_by_key(|&index| std::cmp::Reverse(index));
             while let Some(changed_index) = chain.changed_indexes.pop() {
@@ -81,6 +90,16 @@ impl Broadcast {
         }
         let missing = std::mem::take(&mut self.changes.missing);
         self.changes.missing = self.sort_missing_slots(missing);
+    }
+
+    /// Marks the versions of `sender` that a finished lookup can advance.
+    pub fn mark_lookup_finished(&mut self, sender: MemberId) {
+        for chain in &mut self.chains[sender] {
+            chain.has_finished_lookup = true;
+            if !std::mem::replace(&mut chain.is_changed, true) {
+                self.changed_chains.push(chain.first);
+            }
+        }
     }
 
     pub(super) fn get_quorums(&self, chain: &Chain) -> Quorums {

@@ -38,6 +38,7 @@ mod pruned;
 mod records;
 mod release;
 mod rules;
+mod split_deque;
 mod tally;
 #[cfg(test)]
 mod tests;

@@ -135,7 +135,7 @@ fn exceed_lagging_count(is_stored: impl Fn(u32) -> bool) -> (TestNode, [Vec<Head
 }
 
 fn count_tallies(node: &TestNode) -> usize {
-    let versions = node.broadcast.chains.values().flatten().flat_map(|chain| &chain.versions);
+    let versions = node.broadcast.chains.values().flatten().flat_map(|chain| chain.versions.iter());
     versions.filter(|version| !version.tally.is_empty()).count()
 }
 
@@ -308,4 +308,25 @@ fn hubs_raise_the_windows_of_a_fifth_of_the_members_by_a_fixed_total() {
         assert!(message_count <= 600 * 1024 + 165_000, "hub_count {hub_count} gives message_count {message_count}");
         assert!(broadcast.get_window(MemberId(0)).message_count >= min_hub_window);
     }
+}
+
+#[test]
+fn headers_in_any_order_give_a_compacted_chain_the_tally_distances_of_a_full_update() {
+    use rand::{SeedableRng, seq::SliceRandom};
+
+    let (mut node, first) = (TestNode::new(8), create_slot(1, 1, 0));
+    let mut headers = create_chain(first, None, 30, 0);
+    node.store_headers(&headers[..1]);
+    node.broadcast.chains[first.sender][0].compact_to_head();
+    headers[1..].shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(0));
+    for header in headers[1..].chunks(1) {
+        node.store_headers(header);
+        let chain = &node.broadcast.chains[first.sender][0];
+        let distances = Vec::from_iter(chain.versions.iter().map(|version| version.tally_distance));
+        assert_eq!(
+            distances,
+            Vec::from_iter((0..distances.len()).map(|position| chain.compute_tally_distance(position)))
+        );
+    }
+    assert_eq!(node.broadcast.chains[first.sender][0].versions[29].tally_distance, 29);
 }
