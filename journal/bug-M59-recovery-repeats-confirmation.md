@@ -1,4 +1,4 @@
-# M59 (open): a cold start with the minimum of voters and a liar can exceed 5 s
+# M59: a cold start with the minimum of voters and a liar could exceed 5 s
 
 **Found by** fault schedule 1504634 at 5906165, and traced by a developer (model-labelled). Not shown on real processes.
 
@@ -8,8 +8,15 @@
 which takes 1.7 s. The target was released that way after 2.7 s. While the node fetched its hints, another node began to vote and the head advanced by one slot. The target was then pending again,
 for two more queries, and the liar's hints were fetched once more.
 
-**Not fixed.** No attempt was built. Releasing a target for good would remove the second wait. But the second check also catches a message that becomes available during the recovery, and without it
-the node would be `ready`, and sign, with less history. A delay of 0.4 s in one of 10,000 schedules did not justify that risk. Voting during the second wait would use the relaxed echo rules of a search.
+**Fix.** Once the last round of hints has started, no target becomes pending again. At that instant a quorum has refuted or this node has delivered every target, and a recovery without hints ends there too.
+A message that is decided later is delivered like any new one.
 
-**Test.** `known_issue_m59_recovery_awaits_an_unconfirmed_target_again` runs one engine against scripted voters, which claim two deliveries and confirm neither.
-Its recovery takes 1.8 s, and 5.5 s if votes decide the first message while it fetches a hint.
+| Other option | Why not |
+|---|---|
+| Release each target for good as soon as a quorum has refuted it | A target that waits for a cited update can be refuted in one chain while a carrier in another may still record it. In a long catch-up, that would stay unnoticed |
+| A chain keeps its count of queries when its head advances | Built, without effect: 276 steps against 105. The queries of a delivered head are removed first |
+
+**Test.** `recovery_awaits_an_unconfirmed_target_only_once` runs one engine against scripted voters, which claim two deliveries and confirm neither. Votes decide the first message while it fetches a hint.
+It was the expected failure. The schedule was not run again, since seeds have changed.
+
+**Cost.** A node can be `ready` a moment before it delivers a message that was not stable at its start.

@@ -34,3 +34,20 @@ Each was judged again at 67b73a1f, by reading (model-labelled). None was run aga
 | K43 | Observers pull from the fastest voters | The [attempt](observers.md#spreading-the-pulls) made observers 5 to 15% slower, and was not kept |
 | K45 | A reader at 1 kB/s is disconnected | [Fixed](bug-K45-slow-reader-is-disconnected.md). The delay of filtered `--confirmations` was not attempted |
 | K55 | Hostile observers delay honest ones | No fix with secret committees. A voter cannot tell 2,000 hostile subscribers from honest ones that have drawn it, and a frame for each every 2 s takes 40% of its uplink, by calculation. A fix needs a proof of that draw, and so another wire version |
+
+## Second reading
+
+Another developer (model-labelled) checked these, by reading unless a row names a run.
+
+| | Outcome |
+|---|---|
+| K2 | The argument holds: the returning node gets the same packets from an honest holder as from a liar with a hostile sender. But it had also covered a loss with a fix: members [denied the updates that they held in carriers](bug-M80-gap-over-updates-in-carriers.md) |
+| K3 | It holds, for the round trip too, which a liar can imitate as well. It shows only that some limit exists: the present one is a choice between this loss and K30's delay |
+| K4 | The earlier attempt and its argument stand; no new one. The log would have to drop an entry that is not its oldest |
+| K25 | Still present, now as `known_issue_k25`: with 10 ms per read, eight updates with 64 old links each take a returning node over 5 s. No fix keeps both rules: `links` has only ids that this node has compared, and `decided_message_has_every_link_checked_after_a_restart` forbids the earlier timeout that marked the rest as unverified. The voters' echoes prove nothing, since they may have pruned the link. The heavy sender with over 4 million records was not measured |
+| K27 | It holds for steep steps. **For pruning it is overstated.** A voter keeps each chain's last id, so the headers from the carried original to that id would prove it, without an id per slot. That proof has no bound on its length, but a voter stores only a window of carriers, and a gap can hide the last id. Requiring it would block an honest sender for good in those cases, and a packet for longer proofs would not come from senders of 0.9.0. Not built |
+| K30 | No fix. The later update may not precede the history, a gap over served history is a loss, and the 600 kB of `known_issue_m78` need 24 s of the holder's link |
+| K37 | [M59](bug-M59-recovery-repeats-confirmation.md) is fixed. [M12](bug-M12-backlog-not-oldest-first.md#what-remains) has failed attempts and a calculated lower bound of about 5.0 s; no new attempt |
+| K42 | The 7.5 s after a replacement did not reproduce, so it stays untraced. In six runs on real processes, half of which killed the replaced member, all nodes had its last update within 0.13 s of the first. In 160 simulated cases, all or none had it 5 s after the change (`last_update_of_a_replaced_member_reaches_all_nodes_or_none_within_the_totality_limit`) |
+| K52 | It holds. Waiting longer only while no later update is blocked would not help: the node could not prove that it is current, and would answer 503 whenever one member is offline |
+| K53 | No fix for small limits. A node must store what it has echoed or accepted until that is decided, so a hard limit needs either a stop of its votes or the pruning of unread records. Release 0.6.0 did the latter, and [C20](bug-C20-pruning-overtakes-the-state.md) shows what that loses. Subtracting the working space from a large limit would delete history at the upgrade |

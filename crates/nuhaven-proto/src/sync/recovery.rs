@@ -104,7 +104,8 @@ impl Recovery {
         self.report_quorum.iter_mut().for_each(|quorum| _ = quorum.record_answers(now, has_quorum, has_stragglers));
     }
 
-    /// Advances phases 1 and 2. `is_pending` says whether a target must still be waited for.
+    /// Advances phases 1 and 2. `is_pending` says whether a target must still be waited for. No target becomes pending
+    /// again after the start of [`HintRound::Final`].
     pub fn update_targets(
         &mut self,
         now: Duration,
@@ -131,11 +132,8 @@ impl Recovery {
         !self.may_sign && (self.has_pending_targets() || (has_reports && self.awaits_quorum()))
     }
 
-    /// Phase 4 starts again if a target has become pending.
-    pub fn poll_needs_final_round(&mut self) -> bool {
-        let are_targets_delivered = self.targets.is_some() && self.pending_targets.is_empty();
-        self.final_batch = self.final_batch.filter(|_| are_targets_delivered);
-        are_targets_delivered && self.final_batch.is_none()
+    pub fn poll_needs_final_round(&self) -> bool {
+        self.targets.is_some() && self.pending_targets.is_empty() && self.final_batch.is_none()
     }
 
     /// Starts or continues `round`, and returns the result of `list_tips` at its start.
