@@ -15,7 +15,7 @@ before those that the others retain. Three costs grew with the square of that le
 | `SplitDeque` | Each insertion shifted the shorter side of the chain | 69% | 210,000 in memory after 16 s; ready after 56 s |
 | A finished lookup evaluates only the first 1,024 versions of a backlog | Every 64 headers that were read again evaluated the whole chain | 40% | Ready after 31 s |
 
-ARCHIVE_RUNS
+Alternately and without the profiler, the new build was ready after 37, 33 and 35 s. The old one was stopped unready after 45 s each time; at 31 s it had fetched about half of the backlog.
 
 **What remains.** Each batch still scans the chain in `measure_backlog`, `describe_stall` and `list_vote_tips`, which takes a third of the engine. Nothing is delivered until all pruned headers have arrived, and they exceed `MAX_CATCH_UP_VERSIONS`.
 A chain with a fork keeps the full update of distances. Fetching from the newest header backward would decide each on arrival. It was not built, because the holder prunes from the oldest.
@@ -43,7 +43,8 @@ This change alone, alternately:
 | CPU of the wiped node's engine, s | 5.09, 4.26, 4.49 | 4.45, 4.44, 4.54 |
 | Time until ready, s | 9.25, 5.83, 7.21 | 7.52, 7.39, 7.12 |
 
-WIPE_RUNS
+With all changes of this entry, among others, three further pairs took 13.6, 8.9 and 8.4 s before, and 9.5, 8.0 and 8.8 s after. The wiped node's engine took 5.1, 4.7 and 4.5 s before, and 4.7, 4.6 and 4.4 s after,
+so `SplitDeque` has no cost that these runs show. `bench-node` was not run. No gain in wall time exceeds the noise.
 
 **This case still misses the 5 s.** No remaining function of the wiped node exceeds 7%. A second thread for half of the signatures would gain 8% by calculation, and none on an overloaded host, so it was not built.
 The 100 µs per record of the final check's slowest recoveries did not appear: a run of 16 s with starved peers and 480 new updates/s took 27 µs.
