@@ -109,6 +109,19 @@ fn only_voter_regains_thousands_of_updates() {
     });
 }
 
+#[test]
+fn only_voter_is_not_current_before_it_has_regained_its_updates() {
+    let mut run = start_run_with_backup(create_script());
+    let last = (0..3000).map(|_| run.publish_update(VOTER)).max().unwrap();
+    run.wait_until(STALL_TIMEOUT_MS, 1000, |run| has_publication(run, &ALL_NODES, last));
+    run.apply_operations(&[Rollback, Restart], &[VOTER]);
+    run.wait_until(STALL_TIMEOUT_MS, 100, |run| {
+        let now = run.simulation.get_node_time(VOTER).monotonic;
+        run.simulation.get_engine(VOTER).get_freshness().is_current(now)
+    });
+    assert_eq!(run.list_publications(VOTER).len(), last as usize + 1);
+}
+
 /// The voter saves two updates that the observers prune, and `retained_count` later ones, and is restored.
 fn restore_after_pruning(retained_count: usize) -> (Run, Vec<u32>) {
     const MAX_AGE_MS: u64 = 60_000;

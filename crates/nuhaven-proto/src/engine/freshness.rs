@@ -12,11 +12,13 @@ impl Engine {
 
     /// Call it after a batch, so that the applied frames are counted.
     pub(super) fn maintain_freshness(&mut self) {
+        let awaits_witnesses = self.poll_witness_wait();
         let (now, broadcast, samples) = (self.now.monotonic, &self.broadcast, self.broadcast.samples());
         let get_applied =
             |voter| (!self.binder.has_dropped_commits(voter)).then(|| self.subscriptions.get_applied_position(voter));
         if let Some(quorum_time) = self.stream_times.update_quorum_time(now, self.member_id, samples, get_applied)
             && self.confirmation.is_confirmed()
+            && !awaits_witnesses
         {
             self.proof_rounds.try_start_round(now, quorum_time, || broadcast.list_proof_targets());
         }

@@ -9,6 +9,16 @@ use crate::fence::{Claim, PrepareCount, Proposal};
 use crate::types::{MemberId, MessageRef, Slot};
 
 impl Engine {
+    /// Returns whether the witnesses may have stable updates of this node that it has yet to regain. It then fences at once.
+    pub(super) fn poll_witness_wait(&mut self) -> bool {
+        let is_waiting =
+            !self.is_history_known() && self.proposer.has_witnesses(self.member_id) && self.get_send_error().is_none();
+        if is_waiting {
+            self.request_fence();
+        }
+        is_waiting
+    }
+
     /// Returns whether the `Prepare` waits for the messages that witnesses name. Once none arrives any more, it skips the
     /// missing ancestor of their highest proposal, so that the next count holds that proposal.
     pub(super) fn poll_witness_fetch(&mut self, count: &PrepareCount) -> bool {

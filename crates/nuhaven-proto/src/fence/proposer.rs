@@ -110,6 +110,11 @@ impl Proposer {
         self.members.keys().next().copied().filter(|_| self.members.len() == 1)
     }
 
+    /// Returns whether `own_id` is the only voter, and has observers.
+    pub fn has_witnesses(&self, own_id: MemberId) -> bool {
+        self.get_only_voter() == Some(own_id) && !self.witnesses.is_empty()
+    }
+
     /// Returns whether `held_count`, the number of undelivered own messages, has grown within [`VOTE_TIMEOUT`].
     pub fn poll_witness_progress(&mut self, now: Duration, held_count: usize) -> bool {
         self.witness_progress.take_if(|(count, _)| *count < held_count);
