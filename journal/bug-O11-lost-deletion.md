@@ -25,3 +25,9 @@ A review (model-labelled) found three holes in the first version: a deletion wit
 After a rollback, the key of a deleted update cannot be used again until it expires.
 
 **What remains.** No member can know of a deletion whose node stays cut off until it loses its disk. The only alternative is to refuse every retry of a request that was lost with a disk. Nor can one know of it before a delayed fence, if a snapshot from after the previous fence is restored. The horizon is also too early if the lost host's clock was behind.
+Only the last fences of the present key state the deletion, so a replacement host with a new key misses it, as does one that follows a fence of release 0.9.0.
+
+## The marker replaced a fetched key
+
+A tester of this fix (model-labelled) deleted an update that had failed with `key_reused` after a disk loss. The marker for release 0.9.0 replaced the fetched key of the saved update, whose retry was then a second update.
+Only an unused key now gets a marker. Test: `deletion_of_a_failed_update_keeps_the_fetched_key_of_a_saved_one`.

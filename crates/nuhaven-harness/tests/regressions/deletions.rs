@@ -155,3 +155,18 @@ fn known_issue_o11_deletion_at_a_cut_off_node_survives_a_disk_loss() {
     run.run_for(TOTALITY_MS);
     assert!(run.publish_request(SENDER, retry).is_err(), "known issue O11");
 }
+
+#[test]
+fn deletion_of_a_failed_update_keeps_the_fetched_key_of_a_saved_one() {
+    let mut run = Script::new(5).start_run();
+    run.run_for(TOTALITY_MS);
+    let saved = run.publish_request(SENDER, create_content("closed", &[])).unwrap();
+    run.run_for(1000);
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    let other = PublishRequest { payload: "other".into(), may_queue: true, ..create_content("closed", &[]).into() };
+    let queued = run.publish_request(SENDER, other).unwrap();
+    run.run_for(TOTALITY_MS);
+    assert!(matches!(run.list_failure_causes(SENDER)[..], [FailureCause::KeyReused(_)]), "precondition");
+    delete_update(&mut run, queued.outbox_id);
+    assert_eq!(run.publish_request(SENDER, create_content("closed", &[])).unwrap().reference, saved.reference);
+}

@@ -55,10 +55,10 @@ impl Publisher {
         if let Some(tip) = tip.filter(|_| !is_known) {
             tracing::info!(?tip, "another data directory of this member has signed updates");
             let original = fetched.get(&tip.id).cloned().or_else(|| context.log.storage.read_message(tip));
-            // A copy of this directory has fenced after the copy was made, so that time replaces the one of a pruned tip.
-            let tip_micros = original.map(|original| original.header().timestamp_micros()).or(self.other_fence_micros);
+            // A pruned tip may be of any time after the fence of its directory.
+            let tip_micros = original.map(|original| original.header().timestamp_micros());
             self.mark_overtaken_queue(context.log, context.now.unix_micros, tip_micros.unwrap_or(u64::MAX));
-            self.mark_older_queue(context.log, context.now, tip_micros);
+            self.mark_older_queue(context.log, context.now, tip_micros.or(self.other_fence_micros));
             let last_known = self.state.known_through.max(last_update.map(|last| last.slot.seq));
             self.state.restored_through = last_known;
         }

@@ -57,9 +57,7 @@ impl Publisher {
         let deletion = if was_never_sent { Deletion::NeverSent } else { Deletion::OutcomeUnknown };
         let key_hash = derive_tombstone_key(update.outbox_id(), deletion);
         log.append(Record::SavedKey(SavedKey::from_reference(key_hash, MessageRef::default())));
-        // Release 0.9.0 reads no tombstone, but refuses a request whose key belongs to other content.
-        let marker = SavedKey::from_reference(update.outbox_id().key_hash, MessageRef::default());
-        log.append(Record::SavedKey(SavedKey { is_from_client: false, ..marker }));
+        save_deletion_marker(log, update.outbox_id().key_hash);
         // One fence covers all updates that have failed before it. A snapshot may hold a queued one after any fence.
         let fence = self.state.prepare.map(|prepare| prepare.request).filter(FenceRequest::follows_deletion);
         let fence_micros = fence.map(|fence| fence.timestamp_micros);
@@ -105,6 +103,17 @@ pub(super) fn check_tombstone(log: &mut Log, request: &Request) -> Result<(), Pu
     let deletion =
         deletions.find(|&deletion| log.storage.find_saved_key(derive_tombstone_key(outbox_id, deletion)).is_some());
     deletion.map_or(Ok(()), |deletion| Err(PublishError::Deleted(deletion)))
+}
+
+/// Release 0.9.0 reads no tombstone, but refuses a request whose key belongs to other content. The marker would replace a
+/// fetched key, so only a `key_hash` that is known to be unused gets one.
+fn save_deletion_marker(log: &mut Log, key_hash: KeyHash) {
+    log.storage.suspend_read_retries();
+    let key = log.storage.find_saved_key(key_hash);
+    if log.storage.resume_read_retries().is_ok() && key.is_none() {
+        let marker = SavedKey::from_reference(key_hash, MessageRef::default());
+        log.append(Record::SavedKey(SavedKey { is_from_client: false, ..marker }));
+    }
 }
 
 /// Returns whether `key` is the marker of a deletion for release 0.9.0, and no use of the key.
