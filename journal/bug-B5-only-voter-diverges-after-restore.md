@@ -47,6 +47,13 @@ A gap makes the state name its sender. The voter's own signature proves each suc
 
 **What remains.** A lost update that no regained one cites has no gap if its observer is offline or has pruned it, or if it is the voter's last and no witness has it. Only the observer's word shows it. An observer that returns carries its own. The fence adopts at most one echo window, and skips the rest.
 
+## Current too early
+
+A model-labelled tester of that fix found the voter `ready` while it fetched, with its old state as complete: 10 s with 8,000 lost updates, and 28 s with 20,000. Its own vote was the whole proof of being current.
+An only voter with observers now starts no proof until its own history is known. That costs the 2.5 s after each start while an observer is offline, and up to 10 s if one names an update that it does not serve.
+
+The same tester confirmed the limit of one echo window: of 4,702 updates of 60 kB, the oldest 243 became a gap. The fetch goes backwards from the last update and delivers only at its end, so lifting the limit needs a fetch in several passes. It was not attempted.
+
 ## Tests
 
-`only_voter.rs` in the regressions. Without the second fix, all of its tests fail except `only_voter_regains_its_updates_from_its_observers`, which covers the first. `known_issue_b5_*` shows what remains.
+`only_voter.rs` in the regressions. Without the second fix, all of its tests fail except `only_voter_regains_its_updates_from_its_observers`, which covers the first. `only_voter_is_not_current_before_it_has_regained_its_updates` covers the third. `known_issue_b5_*` shows what remains.
