@@ -166,6 +166,23 @@ fn known_issue_m78_slow_holder_delays_later_updates_beyond_the_time_limit() {
     assert!(is_in_time, "known issue M78");
 }
 
+/// The only holder serves one small message per second, and each extends the search.
+#[test]
+#[should_panic(expected = "known issue M82")]
+fn known_issue_m82_holder_at_the_minimum_rate_delays_the_replies_of_other_senders_without_a_bound() {
+    let mut script = create_script(100, &[HOLDER]);
+    let later = script.add_publication(RESTART_MS - 2000, 1, &[]);
+    let reply = script.add_publication(RESTART_MS - 1000, 2, &[later]);
+    let mut run = run_until_pruned(&script);
+    let search = SlowSearch::start(&mut run, |_| true);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    search.run_until(&mut run, RESTART_MS + MINUTE_MS);
+    let is_in_time = run.list_publications(RETURNING).contains(&reply);
+    run.pass_all_packets();
+    run.wait_until(MINUTE_MS, 1000, |run| run.list_publications(RETURNING).contains(&reply));
+    assert!(is_in_time, "known issue M82");
+}
+
 #[test]
 fn history_of_many_holders_that_share_a_slow_downlink_is_not_a_gap() {
     check_cases([(125_000, 60_000), (30_000, 60_000), (30_000, 2000)], |(downlink, payload_size)| {
