@@ -23,8 +23,8 @@ pub struct Freshness {
     has_proof: bool,
     /// The start of the oldest unfinished round.
     awaited_since: Option<Duration>,
-    /// Since then, each proof was older than [`RENEWAL_INTERVAL`] when its round finished.
-    late_since: Option<Duration>,
+    /// The last proofs were all late, and span more than [`RENEWAL_INTERVAL`]. A packet loss delays only one.
+    is_queued: bool,
 }
 
 impl Freshness {
@@ -61,8 +61,7 @@ impl Freshness {
     /// Returns the lag that clients see. Unlike [`Self::get_overdue_age`], it shows a queue on the path, which delays the
     /// votes as much as the messages, so that no round waits.
     pub fn get_lag(&self, now: Duration) -> Duration {
-        let is_queued = self.late_since.is_some_and(|time| now > time + RENEWAL_INTERVAL);
-        if is_queued { self.get_age(now) } else { self.get_overdue_age(now) }
+        if self.is_queued { self.get_age(now) } else { self.get_overdue_age(now) }
     }
 }
 
@@ -86,13 +85,15 @@ pub struct ProofRounds {
     freshness: Freshness,
     rounds: VecDeque<Round>,
     quorum_time: Option<Duration>,
+    /// Since then, each proof was older than [`RENEWAL_INTERVAL`] when its round finished.
+    late_since: Option<Duration>,
     timer: Timer,
 }
 
 impl ProofRounds {
     pub fn new(now: Duration) -> Self {
         let freshness = Freshness { current_as_of: now, ..Freshness::default() };
-        Self { freshness, rounds: VecDeque::new(), quorum_time: None, timer: Timer::default() }
+        Self { freshness, rounds: VecDeque::new(), quorum_time: None, late_since: None, timer: Timer::default() }
     }
 
     pub fn get_freshness(&self) -> Freshness {
@@ -126,7 +127,8 @@ impl ProofRounds {
         while let Some(round) = self.rounds.pop_front_if(is_durable) {
             (self.freshness.current_as_of, self.freshness.has_proof) = (round.quorum_time, true);
             let is_late = now > round.quorum_time + RENEWAL_INTERVAL;
-            self.freshness.late_since = is_late.then_some(self.freshness.late_since.unwrap_or(now));
+            self.late_since = is_late.then_some(self.late_since.unwrap_or(now));
+            self.freshness.is_queued = self.late_since.is_some_and(|time| now > time + RENEWAL_INTERVAL);
         }
     }
 }
