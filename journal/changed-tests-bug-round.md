@@ -38,7 +38,7 @@ These stay.
 
 **Seed 9200408** missed the time limit at a joining node by 3.7 s. The only holder of the new roster was cut off 97 ms after the operator had applied it, before it had sent it. The oracle assumed that a roster spreads at once,
 so it held the new node to a deadline while no member knew it. The node had everything 0.75 s after the partition had healed.
-A roster now crosses only a connection that lasts 1 s. This **loosens** the oracle for that case, and has had no second reader.
+A roster now crosses only a connection that lasts 1 s. This **loosens** the oracle for that case. A second reader accepted it: it changes a deadline only if the connection breaks within that second.
 
 **Collapsed simulations reported renumbered updates.** A sender fences again and renumbers if none of its updates becomes stable for 60 s while a quorum votes. The oracle allows that only after a listed outage, and an overload is none.
 In two simulated collapses of release 0.9.0, senders logged that stall, but both runs ended before a carrier was delivered. `stall_of_a_minute_renumbers_an_update_and_breaks_no_other_promise` shows the rest: a stall of 65 s gives this violation and no other, and one of 55 s none.
@@ -71,6 +71,7 @@ The rule stays, because such a run has failed anyway. The promises had omitted t
 | bb857d03, `quiet_network_with_satellites_*` | Stricter for voters, and **weaker** for the satellite observer, which may report a real lag in 7 of 15 seeds. An expected failure has the old assertion |
 | 7e8b026f, `lowered_limit_keeps_the_newest_keys_*` | As strict. Only the precondition changed, from two files to one above 2 MiB, which is what the test is about |
 | 1ef00608, `known_issue_m5_maps_*` | Stricter. Four seeds with a configured uplink must now pass. The expected failure keeps its workload, limit and precondition, and searches 32 seeds |
+| e2222563, the end of a schedule | As strict. It ignores only the new problem `damaged_messages`, which no earlier check could see |
 
 ## Intermittent tests
 
