@@ -23,6 +23,8 @@
 `entry_is_deleted_only_at_the_ceiling_and_if_it_has_expired_by_two_clocks` expected no name after the deletion of a live entry, which was the bug.
 The two mutations in which one clock deletes at the ceiling now give a named sender and no wrong answer, so that test catches them instead of the oracle.
 
+A tester found that the pass after an upgrade did not record that time, so an upgrade under fast clocks named nobody (`verification_under_a_fast_clock_*`).
+
 **Cost.** Up to 11 bytes per reply, 10 per deletion at the ceiling, and a scan of the senders every 100 ms. After a fetch from liars or from 0.9.0, a step back of the clock names those senders until the next pass.
 
 **What remains.** Release 0.9.0 deletes by the sender's timestamp alone, and does not say so in its listings.

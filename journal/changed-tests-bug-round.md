@@ -71,6 +71,7 @@ The rule stays, because such a run has failed anyway. The promises had omitted t
 | bb857d03, `quiet_network_with_satellites_*` | Stricter for voters, and **weaker** for the satellite observer, which may report a real lag in 7 of 15 seeds. An expected failure has the old assertion |
 | 7e8b026f, `lowered_limit_keeps_the_newest_keys_*` | As strict. Only the precondition changed, from two files to one above 2 MiB, which is what the test is about |
 | 1ef00608, `known_issue_m5_maps_*` | Stricter. Four seeds with a configured uplink must now pass. The expected failure keeps its workload, limit and precondition, and searches 32 seeds |
+| 8859004f and 4f0868d5, three store tests | As strict. One now also demands the sender's name after a deletion, one expects it as partial instead of missing, and one expects two more origins |
 | e2222563, the end of a schedule | As strict. It ignores only the new problem `damaged_messages`, which no earlier check could see |
 
 ## Intermittent tests

@@ -272,7 +272,7 @@ impl Transaction<'_> {
         }
 
         progress.first = Seq(last.0.saturating_add(1));
-        if !progress.is_verification {
+        if !progress.is_verification || self.table.get_sender(sender).is_unverified {
             self.mark_absent(sender, fetched.absent_until_micros);
         }
         // After a page that only adds, an entry is absent if both the table and the listings have lacked it.

@@ -355,6 +355,26 @@ fn partial_fetch_deletes_nothing_and_names_the_sender_until_a_complete_one() {
 }
 
 #[test]
+fn verification_under_a_fast_clock_names_the_sender_once_the_clock_is_corrected() {
+    let disk = MemoryFileSystem::default();
+    let (mut store, _) = open_state(&disk, 0);
+    store.deliver_messages(&[sign_update(1, 0, set_subject("omitted"), 10)]);
+    // An empty block of release 0.9.0, at the end of the log.
+    let cursor = u128::from_str_radix(&store.reader.get_end_cursor().to_string(), 16).unwrap();
+    let header = postcard::to_stdvec(&(1u8, (cursor >> 64) as u64, cursor as u64, 0u32)).unwrap();
+    let fields = [0, header.len() as u32, 0].map(u32::to_le_bytes).concat();
+    let checksum = crc32fast::hash(&[&fields[..], &header].concat()).to_le_bytes();
+    disk.write_chunks(FileId::State(0), 0, &[[&fields[..], &checksum, &header].concat().into()]).unwrap();
+    let state = CurrentState::open(&store.reader, create_rosters());
+    state.apply_log().unwrap();
+    let range = EngineStateStore(state.clone(), drop).list_ranges(Completeness::Complete, MemberId(0), 1)[0];
+    let listed = create_fetched_range(&state, range, &[]);
+    state.run_job(StateJob::Apply(vec![FetchedRange { is_partial: true, absent_until_micros: 5000, ..listed }]), 5000);
+    let named_senders = [4999, 5000].map(|unix_micros| read_partial_state(&state, unix_micros).1);
+    assert_eq!(named_senders, [vec![MemberId(1)], Vec::new()]);
+}
+
+#[test]
 fn gap_in_a_chain_of_message_format_1_leaves_the_state_complete() {
     let (mut store, state) = open_state(&MemoryFileSystem::default(), 0);
     let last = Slot { sender: MemberId(1), seq: Seq::new(1, 7, 9) };
