@@ -48,3 +48,43 @@ fn pulled_message_with_a_false_payload_gets_no_partner_banned() {
     }
     assert_eq!(node.engine.get_counters().refused_messages, 0, "the pushes of banned partners are refused");
 }
+
+/// One partner alters its shard of a large unit, and the others send true ones. Every member answers pulls, the sender only
+/// if `does_sender_answer`. Returns whether the node has banned a partner.
+fn is_altering_partner_banned(does_sender_answer: bool) -> bool {
+    let (mut node, prev) = Node::start();
+    let message = node.sign_edited(Some(&prev), |draft| draft.content.payload = vec![0; 60_000].into());
+    let (roster, own_id) = (node.engine.rosters().current().roster().clone(), node.engine.member_id());
+    let topology = Topology::new(&roster);
+    let own_stripe = topology.get_stripe(own_id).unwrap();
+    let unit = Unit::new(std::slice::from_ref(&message), 0, topology.compute_data_shard_count(1.0));
+    let sender_key = node.scenario.derive_key(SENDER.index());
+    let (key, offers) = unit.encode(topology.stripe_count()).sign_offers(roster.federation, &sender_key);
+    node.engine.handle_packet(node.now, SENDER, Class::Inject, offers[own_stripe].encode());
+    node.run_steps(1);
+    for (index, stripe) in (0..topology.stripe_count()).filter(|&stripe| stripe != own_stripe).enumerate() {
+        let mut shard = compute_shard(key, &unit.content, stripe as u8);
+        shard[0] ^= u8::from(index == 1);
+        let (partner, mut packets) = (topology.get_source(own_id, stripe).unwrap(), ShardPackets::default());
+        packets.push_entry(roster.version, ShardEntry { key, round: 0, shard: Some(&shard) });
+        packets.into_packets().for_each(|bytes| node.engine.handle_packet(node.now, partner, Class::Shard, bytes));
+    }
+    for _ in 0..100 {
+        node.run_steps(1);
+        for (peer, _) in node.list_pulls().into_iter().filter(|&(peer, _)| does_sender_answer || peer != SENDER) {
+            node.engine.handle_packet(node.now, peer, Class::Pull, message.bytes().clone());
+        }
+        node.sent_packets.clear();
+    }
+    let counters = node.engine.get_counters();
+    assert_eq!(counters.corrupt_units, 1, "precondition: the unit is corrupt");
+    counters.invalid_signatures > 0
+}
+
+/// All victims pull the unit from its sender, whose uplink cannot serve them at once.
+#[test]
+#[should_panic(expected = "known issue K28")]
+fn known_issue_k28_partner_that_alters_a_large_unit_is_not_banned_while_its_sender_is_busy() {
+    assert!(is_altering_partner_banned(true), "precondition: the response of the sender shows the partner");
+    assert!(is_altering_partner_banned(false), "known issue K28");
+}

@@ -125,3 +125,15 @@ fn follower_that_lacks_only_payloads_keeps_relaying() {
     });
     assert!(later_count > earlier_count + 500_000, "shard bytes {earlier_count} at 2.5 s, {later_count} at 3.5 s");
 }
+
+/// The updates of 4 s take 6.3 s of the satellite's downlink, so that node could have each within 5 s.
+#[test]
+#[should_panic(expected = "known issue X6")]
+fn known_issue_x6_burst_above_the_downlink_of_a_satellite_voter_misses_totality() {
+    let scenario =
+        parse_scenario("--nodes 20 --byzantine 0 --satellite 0.05 --rate 900 --payload-size 4000 --duration 4");
+    let update_count = scenario.publications.len() as u64;
+    let report = Simulation::new(scenario, Options::default()).unwrap().finish();
+    assert_eq!(report.latencies.delivered_everywhere, update_count, "precondition: every update is delivered");
+    assert!(report.violations.is_empty(), "known issue X6: {:?}", report.violations.examples.first());
+}

@@ -288,3 +288,19 @@ fn known_issue_x3_observer_among_2000_cannot_use_half_of_its_reserved_rate() {
     assert_eq!(count_overdue_updates_of_observer(0), 0, "precondition: the only observer can use that rate");
     assert_eq!(count_overdue_updates_of_observer(2000), 0, "known issue X3");
 }
+
+#[test]
+#[should_panic(expected = "known issue K43")]
+fn known_issue_k43_busiest_voter_serves_observers_over_twice_the_mean() {
+    let mut simulation = create_script(40).with_load(0..3000, HONEST).start();
+    simulation.run_until_ms(5000);
+    assert_eq!(simulation.list_deliveries(CREW).len(), 60, "precondition: the observers have the updates");
+    let byte_counts = Vec::from_iter(
+        HONEST.map(|node| simulation.get_endpoint(node).counters().sent.class_bytes[Class::Pull as usize]),
+    );
+    let mean_byte_count = byte_counts.iter().sum::<u64>() / HONEST.len() as u64;
+    assert!(
+        byte_counts.iter().all(|&count| count <= 2 * mean_byte_count),
+        "known issue K43: byte_counts {byte_counts:?}"
+    );
+}
