@@ -7,7 +7,7 @@ A model-labelled review of the oracle and of the tests that changed after releas
 
 Each narrowed rule has a unit test, except the two of limit 2. The scripted simulations and the schedules 0 to 105 passed with them.
 
-Of 300 new schedules on ba585d97, seed 7700293 failed, by 0.25 s. Most nodes had slow links until 11.3 s, and 23 had restarted in a loop under 20% loss. Node 15, which had not, lacked a quorum from 13 s on, and was cut off from 15.8 to 17.0 s. That is untraced.
+Of 300 new schedules on ba585d97, seed 7700293 failed, by 0.25 s. Most nodes had slow links until 11.3 s, and 23 had restarted in a loop under 20% loss. Node 15, which had not, lacked a quorum from 13 s on, and was cut off from 15.8 to 17.0 s. [X7](bug-X7-reduced-rate-outlasts-slow-uplink.md) has the cause.
 
 | Exemption | Now |
 |---|---|

@@ -124,3 +124,49 @@ fn train_that_a_starved_process_sends_late_does_not_reduce_the_rate() {
         assert_eq!(estimator.reduced_rate.is_some(), is_reduced);
     }
 }
+
+const SLOW_RATE: u64 = 28_000;
+const TOTALITY_TIME: Duration = Duration::from_secs(5);
+
+/// Fills an uplink that has `SLOW_RATE` until `recovery_time`, and loses all responses until then if `has_loss` is set.
+/// Returns how long the rate stays reduced after `recovery_time`.
+fn measure_recovery_delay(recovery_time: Duration, has_loss: bool) -> Duration {
+    let fixture = &mut Fixture::new(SLOW_RATE as f64, 0, invent_slow_arrival);
+    let mut estimator =
+        UplinkEstimator { reduced_rate: Some(SLOW_RATE * 9 / 10), ..UplinkEstimator::new(CONFIGURED_RATE) };
+    while let Some(rate) = estimator.reduced_rate {
+        fixture.now += Duration::from_millis(1);
+        assert!(fixture.now < recovery_time + Duration::from_secs(60), "the rate stays reduced");
+        if fixture.now >= recovery_time {
+            fixture.uplink_rate = CONFIGURED_RATE as f64;
+        } else if has_loss {
+            fixture.responses.clear();
+        }
+        for (_, peer, response) in fixture.responses.extract_if(.., |(time, ..)| *time <= fixture.now) {
+            estimator.handle_response(fixture.now, peer, response);
+        }
+        if fixture.idle_time <= fixture.now {
+            fixture.send_padding(MemberId(0), rate as usize / 1000);
+        }
+        estimator.poll_requests(fixture.now, true, fixture);
+    }
+    fixture.now.checked_sub(recovery_time).expect("the rate is reduced until `recovery_time`")
+}
+
+fn find_max_recovery_delay(has_loss: bool) -> Duration {
+    (1..=40).map(|seconds| measure_recovery_delay(Duration::from_secs(seconds), has_loss)).max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue X7")]
+fn known_issue_x7_unanswered_trains_postpone_the_end_of_a_reduced_rate() {
+    let max_delay = find_max_recovery_delay(true);
+    assert!(max_delay < TOTALITY_TIME, "known issue X7: max_delay {max_delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue X7")]
+fn known_issue_x7_confirmed_rate_outlasts_the_slow_uplink() {
+    let max_delay = find_max_recovery_delay(false);
+    assert!(max_delay < TOTALITY_TIME, "known issue X7: max_delay {max_delay:?}");
+}
