@@ -8,7 +8,7 @@
 That pass only adds entries. The peers' files may be damaged too, and their omission would otherwise delete the last copy.
 
 The first version added what a normal fetch would: every entry that `feedback_threshold` peers list. A tester then spread a cancelled entry from one damaged node of four to all. That threshold assumes that an honest table is right, which is just what is in doubt.
-An entry now needs most of the listings, and these must come from most of the committee (`verification_adds_only_what_most_members_list`).
+An entry now needs half of the listings, and these must come from most of the committee (`verification_adds_only_what_most_members_list`). A strict majority left two damaged nodes of four without their entries, as another tester showed (`verification_adds_what_half_*`).
 
 | Other option | Why not |
 |---|---|
@@ -17,4 +17,4 @@ An entry now needs most of the listings, and these must come from most of the co
 
 **Tests.** `upgraded_node_fetches_the_entries_that_release_0_9_0_has_lost_without_a_mark` fails without the pass. `upgraded_node_keeps_the_entries_that_release_0_9_0_has_lost_at_its_peers` fails if the pass deletes.
 
-**Cost and limits.** Three bytes per block, and once the listings that a wiped node needs. The state counts as complete during the pass. An entry that 0.9.0 has revived stays until its subject changes or expires, and one that at most half of the voters have kept is not regained.
+**Cost and limits.** Three bytes per block, and once the listings that a wiped node needs. The state counts as complete during the pass. An entry that 0.9.0 has revived stays until its subject changes or expires, and one that fewer than half of the voters have kept is not regained.

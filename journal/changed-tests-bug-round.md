@@ -74,6 +74,9 @@ The rule stays, because such a run has failed anyway. The promises had omitted t
 | 8859004f and 4f0868d5, three store tests | As strict. One now also demands the sender's name after a deletion, one expects it as partial instead of missing, and one expects two more origins |
 | e2222563, the end of a schedule | As strict. It ignores only the new problem `damaged_messages`, which no earlier check could see |
 
+`tolerates::flood_pull` demanded expired pulls as the attack's effect. Since 1bfab845, a repeated pull only renews the queued one, so that attack fills no queue. The test now demands refused requests, of which a silent attacker causes none and this one about 400.
+`repeated_pulls_take_no_room_*` checks the overflow and the expiry directly.
+
 ## Intermittent tests
 
 | Test | Cause |

@@ -122,7 +122,7 @@ define_simulated_tests! {
     flood_excess: excess_messages, byzantine_deliveries;
     flood_incarnation: incarnations, byzantine_deliveries;
     flood_subscribe: subscriptions;
-    flood_pull: flood_pulls, expired_pulls;
+    flood_pull: flood_pulls, refused_requests;
     flood_snapshot: snapshot_requests;
     flood_votes: unknown_vote_frames, refused_requests;
     drop_return: returned_shards;

@@ -58,7 +58,7 @@ pub fn decide_range(
 }
 
 /// Decides for a table of release 0.9.0. That release could lose or revive an entry at an honest member, so an entry needs
-/// most listings, these must be from most of the committee, and no omission proves anything.
+/// half of the listings, these must be from most of the committee, and no omission proves anything.
 pub fn decide_by_majority(
     samples: &Samples,
     range: &MissingRange,
@@ -69,7 +69,7 @@ pub fn decide_by_majority(
     let mut decision = collect_held_entries(samples, range, listing_size, listings);
     decision.entries.retain(|entry, listers| {
         let covering = listings.iter().filter(|(_, listing)| get_last(listing, range, listing_size) >= entry.seq);
-        2 * listers.len() > covering.count().max(committee_size / 2 + 1)
+        2 * listers.len() >= covering.count().max(committee_size / 2 + 1)
     });
     (2 * listings.len() > committee_size).then_some(decision)
 }

@@ -271,6 +271,16 @@ fn verification_adds_only_what_most_members_list() {
 }
 
 #[test]
+fn verification_adds_what_half_of_the_members_list() {
+    let lost = sign_entry(1, "closed");
+    let samples = Samples::new(&create_key(0), &create_roster(4));
+    let listings = [&[&lost][..], &[]].map(|held| create_listing(Completeness::Complete, held));
+    let listings = Vec::from_iter(samples.voters().iter().copied().zip(listings.iter().cycle()));
+    let decision = super::tally::decide_by_majority(&samples, &create_range(), MAX_LISTED_ENTRIES, &listings);
+    assert_eq!(decision.unwrap().entries.len(), 1);
+}
+
+#[test]
 fn omission_is_applied_when_the_durable_log_reaches_the_honest_listings() {
     let (listed_end, sync_time) = (create_slot(SENDER, 1, 905).seq, Duration::from_secs(3));
     let get_durable_end = |now| if now < sync_time { Seq(listed_end.0 - 1) } else { listed_end };

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::SignedRequest;
+use super::{PromiseAge, SignedRequest};
 use crate::durability::{EntryKind, Log};
 use crate::storage::Recovered;
 use crate::types::MemberId;
-use crate::wire::PromiseAge;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promise {

@@ -94,6 +94,13 @@ impl SignedRequest {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PromiseAge {
+    pub term: u32,
+    /// The time since the first request for `term`, on the responder's monotonic clock.
+    pub age_millis: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FencePacket {
     Request(SignedRequest),

@@ -413,6 +413,23 @@ mod tests {
     }
 
     #[test]
+    fn repeated_pulls_take_no_room_and_the_others_overflow_or_expire() {
+        let (limits, member, mut responder) = (create_limits(600), MemberId(1), Responder::default());
+        let messages = create_messages(0, &[1; PEER_QUEUE_SIZES.0 + 10]);
+        let lookups = messages.iter().map(|message| (Lookup::Message(message.header().reference()), Extent::Message));
+        let lookups = Vec::from_iter(lookups);
+        responder.start_pull(member, Role::Voter, u32::MAX);
+        let expired_counts = [&lookups[..5], &lookups[..5], &lookups[..]].map(|pulled| {
+            responder.queue_lookups(Duration::ZERO, &limits, member, pulled);
+            (responder.peers[member].lookups.len(), responder.expired_count)
+        });
+        assert_eq!(expired_counts, [(5, 0), (5, 0), (PEER_QUEUE_SIZES.0, 10)]);
+        let (mut storage, mut transmits) = (NullStorage::default(), Vec::new());
+        responder.poll_responses(RESPONSE_LIFETIME, &limits, &EmptyQueues, &mut storage, &mut transmits);
+        assert_eq!((responder.expired_count, transmits.len()), (lookups.len() as u64, 0));
+    }
+
+    #[test]
     fn catch_up_is_served_within_the_gap_deadline_when_idle_peers_start_to_pull() {
         let waits = [1, 4, 100].map(measure_longest_wait);
         assert!(waits.iter().all(|&wait| wait < GAP_DEADLINE / 2), "the longest waits are {waits:?}");

@@ -20,7 +20,7 @@ pub use steps::{PendingSenders, Step};
 
 use crate::appended_field::decode_appended_field;
 pub use crate::carried_updates::CarriedUpdates;
-pub use crate::fence::{FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, SignedRequest};
+pub use crate::fence::{FencePacket, FenceReply, FenceRequest, MAX_REPLY_SLOTS, PromiseAge, SignedRequest};
 pub use crate::receipts::ReceiptPacket;
 use crate::roster::{RosterDigest, RosterPacket};
 pub use crate::tag::{TagKey, TagSeed, TagSize};
@@ -167,13 +167,6 @@ pub struct ProbeReply {
     /// Whether the responder has yet to fetch entries of the current state. It is absent if false.
     #[serde(deserialize_with = "decode_appended_field", skip_serializing_if = "std::ops::Not::not")]
     pub is_fetching_state: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PromiseAge {
-    pub term: u32,
-    /// The time since the first request for `term`, on the responder's monotonic clock.
-    pub age_millis: u64,
 }
 
 /// Subscribes to a stream, which ends a subscription to the other kind, and asks for a [`MergedFrame`].
