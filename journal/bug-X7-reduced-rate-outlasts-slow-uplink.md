@@ -1,6 +1,6 @@
 # X7: a reduced pacing rate outlasts the slow uplink
 
-Fault schedule 7700293 showed it at ba585d97, and a developer traced it (model-labelled). It is open.
+Fault schedule 7700293 showed it at ba585d97, and a developer traced it (model-labelled). It is fixed in part.
 
 ## How it showed
 
@@ -16,18 +16,19 @@ The other slow nodes had restarted, which discards the rate and the interval.
 
 The first guess, that sessions or frame streams back off after the restart loops of their peers, was wrong. `pacing_rate` in the status log shows the cause.
 
-## Attempt
+## Fix
 
-With one more line in `poll_requests`, a train that times out resets the interval to 1 s. The schedule then has totality within 2.7 s instead of 5.9.
-While its trains time out, a node would send one about every 4 s instead of every 19 s. By calculation, that is 6% of a full slow uplink.
-
-It was not kept, because the simulator suite did not pass as a whole. Its only failure, a 410 in schedule 98, also occurs without the change. The transport's tests and the regressions passed.
+A train that times out resets the interval to 1 s. The schedule then has totality within 2.7 s instead of 5.9.
 
 ## Test
 
-`known_issue_x7_unanswered_trains_postpone_the_end_of_a_reduced_rate`: the rate stays reduced for up to 19 s. With the attempt, it is under 5 s.
+`unanswered_trains_do_not_postpone_the_end_of_a_reduced_rate`. Without the fix, the rate stays reduced for up to 19 s.
 
-## What the attempt leaves
+## Cost
+
+While its trains time out, a node sends one about every 4 s instead of every 19 s. By calculation, that is 6% of a full slow uplink.
+
+## Still open
 
 A rate that every train has confirmed for 15 s is measured again only every 16 s. If the uplink then recovers, the rate stays for up to 16.7 s: `known_issue_x7_confirmed_rate_outlasts_the_slow_uplink`.
 

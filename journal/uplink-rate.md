@@ -70,7 +70,7 @@ If the uplink is slower than `network.uplink_mbit`, the node paces itself to 90%
 |---|---|---|
 | After the first 16 KiB of a process | 1.7 Mbit/s | Wait for one round trip, or until the result on a slow link |
 | When 8 of the 12 peers see a queue of 400 ms twice in a row. They are asked after every 500 ms and 16 KiB. | 28 Mbit/s | Are limited to one datagram per second until the queue has drained. No session times out. |
-| Every 1 to 16 s while a measured rate holds packets back | 28 Mbit/s, above which the setting applies again | Continue |
+| Every 1 to 16 s while a measured rate holds packets back, and 1 s after a train has timed out | 28 Mbit/s, above which the setting applies again | Continue |
 
 A lower rate needs 8 peers, or a majority of the other members in a small roster. A queue in the downlink has no effect. An uplink that slows down fills its queue once before it is found.
 

@@ -49,7 +49,7 @@ const MAX_DRAIN_DURATION: Duration = Duration::from_secs(30);
 
 /// The pacing rate as a share of the measured one. The rest covers jitter.
 const PACING_SHARE: f64 = 0.9;
-/// A rate that holds packets back is measured again at intervals that double within this range.
+/// A rate that holds packets back is measured again at intervals within this range, which double while it is confirmed.
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(16);
 
@@ -190,6 +190,8 @@ impl UplinkEstimator {
                     Some(spread) => self.raise_rate(*spread),
                     None => {}
                 }
+                // No quorum has confirmed the rate, so the interval must not grow.
+                self.measurement_interval = MIN_MEASUREMENT_INTERVAL;
                 self.finish_measurement(now);
             }
             Phase::Draining { .. } if now >= self.next_round_time => self.send_round(now, sessions),

@@ -158,10 +158,9 @@ fn find_max_recovery_delay(has_loss: bool) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "known issue X7")]
-fn known_issue_x7_unanswered_trains_postpone_the_end_of_a_reduced_rate() {
+fn unanswered_trains_do_not_postpone_the_end_of_a_reduced_rate() {
     let max_delay = find_max_recovery_delay(true);
-    assert!(max_delay < TOTALITY_TIME, "known issue X7: max_delay {max_delay:?}");
+    assert!(max_delay < TOTALITY_TIME, "max_delay {max_delay:?}");
 }
 
 #[test]
