@@ -21,6 +21,7 @@ def limit_retention(directory: Path) -> None:
 class RetentionTest(unittest.TestCase):
     node: Node
     empty_checkpoint: str
+    end_checkpoint: str
     first_update: Update
 
     @classmethod
@@ -32,6 +33,7 @@ class RetentionTest(unittest.TestCase):
         cls.empty_checkpoint = client.get_checkpoint()
         cls.first_update = Update("0", idempotency_key="first", first_attempt=datetime.now(UTC))
         client.publish_batch([cls.first_update, *map(str, range(1, UPDATE_COUNT))], timeout=60)
+        cls.end_checkpoint = client.get_checkpoint()
         wait_until("the log is pruned", lambda: len(client.list_history(limit=UPDATE_COUNT)) < UPDATE_COUNT)
 
     def test_pruned_records_are_an_error_or_with_accept_gap_a_gap(self) -> None:
@@ -63,5 +65,5 @@ class RetentionTest(unittest.TestCase):
             return False
 
         wait_until("the key has expired", is_refused)
-        (record,) = self.node.client.list_history(limit=1)
-        self.assertTrue(isinstance(record, Delivery) and record.text == str(UPDATE_COUNT - 1), record)
+        # A log of 1 MiB may retain no record by now. A checkpoint also counts the pruned ones.
+        self.assertEqual(self.node.client.get_checkpoint(), self.end_checkpoint)

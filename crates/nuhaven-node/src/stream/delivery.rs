@@ -1,6 +1,6 @@
 //! The state machine of one delivery stream.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -138,6 +138,8 @@ enum Lookup {
     Checkpoint { is_expired: bool },
     /// Reads the frontier before the segment that starts at this position.
     SegmentFrontier(u64),
+    /// Moves a pruned cursor to the oldest retained record, if the client lacks none of the pruned ones.
+    PrunedCursor,
 }
 
 /// A wait for the repair of the next record, or for the chains of the checkpoint.
@@ -157,6 +159,8 @@ pub struct DeliveryStream {
     /// Empty once the stream has passed its checkpoint.
     seen: SeenSet,
     seen_copies: SeenCopies,
+    /// By chain, the last slot that the stream has sent while `seen` was unresolved.
+    sent_slots: BTreeMap<Slot, Slot>,
     has_checkpoint: bool,
     compactor: Option<Compactor>,
     /// The pruned ranges that the checkpoint lacks, which precede the records after `cursor`.
@@ -195,6 +199,7 @@ impl DeliveryStream {
             follower,
             seen: SeenSet::default(),
             seen_copies: SeenCopies::default(),
+            sent_slots: BTreeMap::new(),
             has_checkpoint: false,
             compactor: None,
             pruned_gaps: VecDeque::new(),
@@ -219,10 +224,7 @@ impl DeliveryStream {
         seen.add_carrier_gaps(reader);
         let (oldest_cursor, mut pruned_slots) = reader.get_pruned_frontier();
         pruned_slots.sort_unstable();
-        let (unresolved_gaps, pruned_gaps): (Vec<_>, Vec<_>) = (pruned_slots.iter())
-            .filter(|last| options.selects_sender(last.sender))
-            .filter_map(|&last| seen.find_unseen(SlotRange { first_index: 0, last }))
-            .partition(|slots| seen.is_unresolved(slots.last));
+        let (unresolved_gaps, pruned_gaps) = list_unseen_ranges(&pruned_slots, &options, &seen, &BTreeMap::new());
         if !pruned_gaps.is_empty() && !options.accept_gap {
             return Err(ReadError::Pruned { oldest_cursor }.into());
         }
@@ -261,17 +263,21 @@ impl DeliveryStream {
             + self.compactor.as_ref().map_or(0, Compactor::get_memory_size)
             + self.frontier_report.as_ref().map_or(0, FrontierReport::get_memory_size)
             + (self.pruned_gaps.len() + self.unresolved_gaps.len()) * size_of::<SlotRange>()
-            + self.unsent_entries.len() * size_of::<Slot>()
+            + (self.unsent_entries.len() + 2 * self.sent_slots.len()) * size_of::<Slot>()
     }
 
     pub(super) fn handle_chunk(&mut self, result: Result<Arc<Chunk>, ReadError>) {
-        self.read_result = Some(result.map_err(Into::into));
+        match result {
+            Err(ReadError::Pruned { .. }) if !self.seen.is_empty() => self.lookup = Some(Lookup::PrunedCursor),
+            result => self.read_result = Some(result.map_err(Into::into)),
+        }
     }
 
     pub(super) fn run_lookup(&mut self, reader: &Reader) {
         let result = match self.lookup.take() {
             Some(Lookup::Checkpoint { is_expired }) => self.update_seen_set(reader, is_expired),
             Some(Lookup::SegmentFrontier(position)) => self.report_segment_frontier(reader, position),
+            Some(Lookup::PrunedCursor) => self.skip_pruned_records(reader),
             None => Ok(()),
         };
         if let Err(error) = result {
@@ -399,6 +405,7 @@ impl DeliveryStream {
             for slots in take_front(&mut self.pruned_gaps, max_count as usize) {
                 self.options.format.write_gap(&mut output, self.cursor, slots, node.roster);
                 self.options.limit -= 1;
+                self.record_sent_slot(slots.last);
                 if let Some(mark) = self.seen.replace_lost_marks(slots.last) {
                     output.extend(self.encode_heartbeat(node, Vec::new(), vec![mark]));
                 }
@@ -461,7 +468,26 @@ impl DeliveryStream {
         self.seen_copies.update_awaited_slots(reader, self.cursor, &self.seen, is_expired)?;
         if self.seen.remove_passed_entries(reader, self.cursor) {
             self.covered_position = self.cursor.position();
+            self.sent_slots.clear();
         }
+        Ok(())
+    }
+
+    fn record_sent_slot(&mut self, slot: Slot) {
+        if self.seen.count_unresolved_senders() > 0 {
+            self.sent_slots.insert(slot.chain(), slot);
+        }
+    }
+
+    /// Retention can overtake a stream that waits for a marked chain, at a record that the mark covers.
+    fn skip_pruned_records(&mut self, reader: &Reader) -> Result<(), StreamError> {
+        let (oldest_cursor, mut pruned_slots) = reader.get_pruned_frontier();
+        pruned_slots.sort_unstable();
+        let (unresolved_gaps, gaps) = list_unseen_ranges(&pruned_slots, &self.options, &self.seen, &self.sent_slots);
+        if !gaps.is_empty() || oldest_cursor.position() <= self.cursor.position() {
+            return Err(ReadError::Pruned { oldest_cursor }.into());
+        }
+        (self.cursor, self.unresolved_gaps) = (self.limit_end(oldest_cursor), unresolved_gaps);
         Ok(())
     }
 
@@ -574,6 +600,9 @@ impl DeliveryStream {
                 break;
             }
             self.cursor = record.cursor;
+            if let Some(slots) = slots {
+                self.record_sent_slot(slots.last);
+            }
             if let Some(compactor) =
                 self.compactor.as_mut().filter(|_| record.slots.last.index() == 0 && slots.is_some())
             {
@@ -614,6 +643,22 @@ impl DeliveryStream {
         copied.extend_from_slice(&chunk.bytes[range]);
         copied.into()
     }
+}
+
+/// Returns the ranges up to `pruned_slots` that neither `seen` nor `sent_slots` covers: first those that an unresolved
+/// entry of `seen` may cover, then the others.
+fn list_unseen_ranges(
+    pruned_slots: &[Slot],
+    options: &StreamOptions,
+    seen: &SeenSet,
+    sent_slots: &BTreeMap<Slot, Slot>,
+) -> (Vec<SlotRange>, Vec<SlotRange>) {
+    (pruned_slots.iter())
+        .filter(|last| options.selects_sender(last.sender))
+        .map(|&last| SlotRange { first_index: sent_slots.get(&last.chain()).map_or(0, |sent| sent.end()), last })
+        .filter(|slots| slots.first_index <= slots.last.index())
+        .filter_map(|slots| seen.find_unseen(slots))
+        .partition(|slots| seen.is_unresolved(slots.last))
 }
 
 /// Removes up to `max_count` items, and frees the queue's memory once it is empty.

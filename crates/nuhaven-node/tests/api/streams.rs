@@ -409,6 +409,37 @@ fn mark_that_arrives_later_covers_pruned_ancestors_and_no_pruned_fork() {
     }
 }
 
+/// The stream sends two updates above the mark, and retention overtakes it while it waits at an ancestor of the mark.
+#[test]
+fn stream_that_waits_for_a_mark_skips_pruned_ancestors_and_no_pruned_fork() {
+    for has_fork in [false, true] {
+        let mut sender = Sender::new();
+        let ancestors = sender.sign_chains(1);
+        let prev = sender.draft.prev;
+        let forks = if has_fork { sender.sign_chains(1) } else { Vec::new() };
+        sender.draft.prev = prev;
+        sender.restart(0, false);
+        let large_messages = Vec::from_iter((0..40).map(|_| sender.sign_update(65_536)));
+        let (marked_messages, unseen_messages) = (sender.sign_chains(1), sender.sign_chains(1));
+        let mut log = Log::new(&sender, &[unseen_messages.clone(), ancestors, forks].concat());
+        let mut checkpoint = Checkpoint::default();
+        let seq = marked_messages[0].header().slot().seq.0;
+        checkpoint.apply_mark(&AncestorsMark { sender_id: 0, seq, covers: Vec::new() });
+
+        let mut stream = log.open_stream(&checkpoint, StreamOptions { follow: true, ..create_options() }).unwrap();
+        let lines = log.read_lines(&mut stream, Duration::from_secs(5)).unwrap();
+        assert_eq!(apply_lines(&mut checkpoint, lines), list_ids(&unseen_messages));
+        let end_position = log.reader.get_end_cursor().position();
+        log.deliver_messages(&large_messages);
+        assert!(log.reader.get_oldest_cursor().position() >= end_position, "precondition: the records are pruned");
+        log.deliver_messages(&marked_messages);
+        let result =
+            log.read_lines(&mut stream, Duration::from_secs(5)).map(|lines| apply_lines(&mut checkpoint, lines));
+        let expected = if has_fork { Err(true) } else { Ok(list_ids(&marked_messages[1..])) };
+        assert_eq!(result.map_err(|error| error.is_pruned()), expected);
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue E4")]
 fn known_issue_e4_checkpoint_continues_exactly_after_all_nodes_are_restored() {
