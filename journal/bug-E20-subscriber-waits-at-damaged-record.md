@@ -17,3 +17,5 @@ For the same reason, a node that had failed once was never probed again.
 **Tests.** `gap_is_accepted_only_after_a_timeout_at_a_node_that_waits_for_a_damaged_record`, `node_that_has_failed_once_is_tried_again_during_the_wait_for_a_damaged_record` and the end of `damaged_revision_that_waits_for_its_repair_blocks_no_new_alert` fail without the fix. The tester's case passes.
 
 **Cost.** The gap includes records that the damaged node retains. With one listed node, or at a node of release 0.9.0, the subscriber still waits.
+
+**A regression.** A model-labelled tester found that the problem stayed after the node had pruned the damaged record, until the offline member answered. Only unrepairable messages were checked against the retention floor. `start_retries` now removes every pruned one, at one lookup per damaged message and stall check. `damaged_message_is_no_problem_after_it_is_pruned_while_a_member_is_offline` fails without that.

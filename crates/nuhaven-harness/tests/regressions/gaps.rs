@@ -257,6 +257,27 @@ fn damaged_message_becomes_a_gap_only_when_every_member_has_answered() {
     assert_eq!(is_gap, Vec::from_iter((0..MESSAGE_COUNT).map(|index| index == damaged_index)));
 }
 
+#[test]
+fn damaged_message_is_no_problem_after_it_is_pruned_while_a_member_is_offline() {
+    const MAX_AGE_MS: u64 = 60_000;
+    let mut script = Script::new(7).with_retention(MAX_AGE_MS, &[]);
+    let publications = Vec::from_iter((0..50).map(|index| script.add_publication(1000 + index, 1, &[])));
+    script.set_payload_size(60_000);
+    let mut run = script.start_run();
+    run.run_until(15_000);
+    run.apply_operations(&[Kill], &[6]);
+    run.drop_publications(&[0], &publications);
+    run.simulation.apply_action(&Action::FlipBit { node: 0 });
+    run.apply_operations(&[Kill, Restart], &[0]);
+    let reader = run.simulation.get_reader(0);
+    _ = reader.read_entries(reader.get_oldest_cursor(), ReadOptions { max_bytes: 1 << 30, ..Default::default() });
+    let has_problem = |run: &mut Run| run.list_problem_kinds(0).contains(&"damaged_messages");
+    run.run_until(MAX_AGE_MS / 2);
+    assert!(has_problem(&mut run), "precondition: a message is damaged");
+    run.run_until(2 * MAX_AGE_MS);
+    assert!(!has_problem(&mut run));
+}
+
 const SENDER: usize = 1;
 /// It delivers some messages late, and so prunes them last.
 const LATE_HOLDER: usize = 3;

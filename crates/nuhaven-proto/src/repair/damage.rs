@@ -150,8 +150,10 @@ impl DamagedMessages {
         references
     }
 
-    /// Returns the slots of the next unrepairable messages to ask all members for, unless other damage waits.
+    /// Removes the pruned messages. Returns the slots of the next unrepairable ones to ask all members for, unless other
+    /// damage waits.
     pub fn start_retries(&mut self, mut is_retained: impl FnMut(Slot) -> bool) -> Vec<Slot> {
+        self.messages.retain(|&slot, _| is_retained(slot));
         if !self.messages.is_empty() {
             return Vec::new();
         }
