@@ -54,6 +54,19 @@ An only voter with observers now starts no proof until its own history is known.
 
 The same tester confirmed the limit of one echo window: of 4,702 updates of 60 kB, the oldest 243 became a gap. The fetch goes backwards from the last update and delivers only at its end, so lifting the limit needs a fetch in several passes. It was not attempted.
 
+## After a key rotation
+
+A model-labelled tester restored the voter after a rotation, before the new key had published. It served "open" as complete while both observers retained its "closed". A witness listed only the slots of the present key, and the fence ignored those of another.
+
+A witness now lists the slots of the key that signed its last delivery. The voter's first fence pulls that message and records a gap up to its update, so its state names it.
+
+**Rejected: regaining the updates.** A retired key's slots get no echoes, so the new key would have to carry them. Since none of its own updates cites them, it would also carry whatever a thief of the old key has forged.
+
+**Cost.** An update that was first attempted before the gap was found gets `outcome_unknown`, since its key may be inside the gap. The test first published at the restart and failed on that.
+By reading, a hostile observer that also holds the retired key can cause a false gap at each start, and that gap can mark a pending update of the retired key as saved. Precondition 3 excludes stolen keys.
+
+**What remains.** If a replacement starts with a new key before the observers have its roster, they do not answer within the 2.5 s, and the loss is still silent, as if they were offline. The tester's case of that still fails on real processes. Asking them again later was not attempted.
+
 ## Tests
 
-`only_voter.rs` in the regressions. Without the second fix, all of its tests fail except `only_voter_regains_its_updates_from_its_observers`, which covers the first. `only_voter_is_not_current_before_it_has_regained_its_updates` covers the third. `known_issue_b5_*` shows what remains.
+`only_voter.rs` in the regressions. Without the second fix, all of its tests of one key fail except `only_voter_regains_its_updates_from_its_observers`, which covers the first. `only_voter_is_not_current_before_it_has_regained_its_updates` covers the third, and `only_voter_records_a_gap_and_names_itself_for_a_lost_update_of_its_retired_key` the fourth. `known_issue_b5_*` shows what remains.

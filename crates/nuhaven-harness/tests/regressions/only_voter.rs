@@ -1,6 +1,7 @@
 //! The only voter of a roster is restored or wiped, so only its observers have the updates that it has lost.
 
 use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot, Wipe};
+use nuhaven_harness::simulator::Action;
 use nuhaven_oracle::Response;
 
 use crate::full_restores::{RESTORE_TIMEOUT_MS, STABILITY_MS, has_publication};
@@ -144,6 +145,57 @@ fn only_voter_records_a_gap_and_names_itself_for_the_updates_that_its_observers_
     let (mut run, expected) = restore_after_pruning(2);
     assert_eq!(run.list_publications(VOTER), expected);
     assert_eq!((run.list_gaps(VOTER).len(), list_incomplete_senders(&mut run)), (1, vec![VOTER]));
+}
+
+/// The new key has published nothing, so no update of it cites the lost one.
+#[test]
+fn only_voter_records_a_gap_and_names_itself_for_a_lost_update_of_its_retired_key() {
+    check_cases([Rollback, Wipe], |operation| {
+        let mut run = start_run_with_backup(create_script());
+        let lost = save_update(&mut run, VOTER, &[]);
+        let lost_slot = run.get_publication(OBSERVER, lost).header.origin_slot();
+        run.run_for(STABILITY_MS);
+        run.rotate_key(VOTER);
+        run.run_for(RESTORE_TIMEOUT_MS);
+        run.apply_operations(&[operation, Restart], &[VOTER]);
+        run.run_for(RESTORE_TIMEOUT_MS);
+        let gap_ends = Vec::from_iter(run.list_gaps(VOTER).iter().map(|gap| gap.last));
+        assert_eq!((gap_ends, list_incomplete_senders(&mut run)), (vec![lost_slot], vec![VOTER]));
+        let next = save_update(&mut run, VOTER, &[]);
+        assert_eq!(run.list_publications(OBSERVER), [0, lost, next]);
+    });
+}
+
+#[test]
+fn only_voter_records_no_gap_after_a_key_rotation_without_a_loss() {
+    check_cases([0, 5, 10, 20, 50, 100, 200, STABILITY_MS], |delay_ms| {
+        let mut run = start_run_with_backup(create_script());
+        run.publish_update(VOTER);
+        run.run_for(delay_ms);
+        run.rotate_key(VOTER);
+        run.run_for(RESTORE_TIMEOUT_MS);
+        publish_after_loss(&mut run, Kill, &ALL_NODES, RESTORE_TIMEOUT_MS);
+        assert_eq!((run.list_gaps(VOTER), list_incomplete_senders(&mut run)), (vec![], vec![]));
+        assert_eq!(run.list_publications(VOTER), run.list_publications(OBSERVER));
+    });
+}
+
+/// The observers refuse the new key until they have its roster, so the fence takes them for offline.
+#[test]
+#[should_panic(expected = "known issue B5")]
+fn known_issue_b5_replacement_of_the_only_voter_misses_updates_silently_if_its_observers_get_its_roster_late() {
+    let mut run = start_run_with_backup(create_script());
+    let lost = save_update(&mut run, VOTER, &[]);
+    run.run_for(STABILITY_MS);
+    run.set_reachability(|_, _| false);
+    run.apply_operations(&[Rollback, Restart], &[VOTER]);
+    run.simulation.apply_action(&Action::RotateKey { node: VOTER });
+    run.run_for(TOTALITY_MS);
+    run.set_reachability(|_, _| true);
+    run.simulation.apply_action(&Action::SpreadRoster);
+    run.run_for(RESTORE_TIMEOUT_MS);
+    save_update(&mut run, VOTER, &[]);
+    assert!(has_publication(&run, &[VOTER], lost) || !run.list_gaps(VOTER).is_empty(), "known issue B5");
 }
 
 /// No signed message proves those updates, and a hostile observer could invent its report of them.

@@ -56,7 +56,10 @@ impl Engine {
             return;
         }
         if is_witness {
-            let slots = self.list_proposal_slots(sender, signing_key);
+            // The last delivery has a retired key if the present one has published nothing.
+            let last_chain = self.broadcast.frontier().chains_of(sender).next_back();
+            let last_key = last_chain.and_then(|chain| self.rosters.get_signing_key(chain.last));
+            let slots = self.list_proposal_slots(sender, last_key.unwrap_or(signing_key));
             // The sender may know this node as a voter already. With the inverted nonce, no release counts the reply as a promise.
             let reply = FenceReply { nonce: !request.nonce, roster_version, accepted: None, previous: None, slots };
             return self.send_fence_answer(sender, FencePacket::Reply(reply));
@@ -271,9 +274,8 @@ impl Engine {
             Claim::Slot(voted) if self.rosters.get(voted.slot.seq.roster_version()).is_none() => {
                 return Resolution::Missing(None);
             }
-            Claim::Slot(voted) if !self.is_own_key_slot(voted) || self.broadcast.frontier().contains(voted.slot) => {
-                return Resolution::Held(None);
-            }
+            Claim::Slot(voted) if self.broadcast.frontier().contains(voted.slot) => return Resolution::Held(None),
+            Claim::Slot(voted) if !self.is_own_key_slot(voted) => return self.resolve_retired_message(voted),
             Claim::Slot(voted) => match self.read_own_proposal(voted) {
                 Some(proposal) => proposal,
                 None => return Resolution::Missing(Some(voted)),
@@ -291,11 +293,16 @@ impl Engine {
         if !self.is_own_key_slot(voted) {
             return None;
         }
+        self.read_own_header(voted).as_ref().map(Proposal::from)
+    }
+
+    /// Returns the header of the undelivered message `voted`, if this node holds it.
+    pub(super) fn read_own_header(&mut self, voted: MessageRef) -> Option<Header> {
         if let Some(header) = self.publisher.find_signed(voted).or(self.broadcast.get_header(voted)) {
-            return Some(Proposal::from(header));
+            return Some(header.clone());
         }
         let message = self.broadcast.is_stored(voted).then(|| self.durability.log().storage.read_message(voted));
-        Some(Proposal::from(message??.header()))
+        Some(message??.header().clone())
     }
 
     /// Reads the unrecorded originals up to `tip` that the outbox lacks. Returns `None` if one is damaged.

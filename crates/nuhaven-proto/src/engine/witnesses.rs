@@ -1,22 +1,25 @@
 //! The roster has one voter, so after its restore only the observers, its witnesses, have the updates that it has lost.
 //!
 //! Each observer carries its own updates again, and the voter's fence fetches the voter's. A witness may be hostile, so the
-//! voter records a gap only over an update that its own signature cites.
+//! voter records a gap only over an update that its own signature proves or cites.
 
 use super::Engine;
 use crate::current_state::GapCause;
-use crate::fence::{Claim, PrepareCount, Proposal};
+use crate::fence::{Claim, PrepareCount, Proposal, Resolution};
 use crate::types::{MemberId, MessageRef, Slot};
 
 impl Engine {
     /// Returns whether the witnesses may have stable updates of this node that it has yet to regain. It then fences at once.
     pub(super) fn poll_witness_wait(&mut self) -> bool {
-        let is_waiting =
-            !self.is_history_known() && self.proposer.has_witnesses(self.member_id) && self.get_send_error().is_none();
+        let is_waiting = self.is_awaiting_witnesses();
         if is_waiting {
             self.request_fence();
         }
         is_waiting
+    }
+
+    fn is_awaiting_witnesses(&self) -> bool {
+        !self.is_history_known() && self.proposer.has_witnesses(self.member_id) && self.get_send_error().is_none()
     }
 
     /// Returns whether the `Prepare` waits for the messages that witnesses name. Once none arrives any more, it skips the
@@ -41,6 +44,20 @@ impl Engine {
         tip.and_then(|tip| self.broadcast.find_missing_original(tip)).is_some_and(|missing| {
             self.publisher.find_signed(missing).is_none() && self.skip_lost_updates(missing.slot)
         })
+    }
+
+    /// Skips the lost update in `voted`, a message of a retired key that a witness names. That key may be stolen, so the
+    /// update is not carried, and only the first fence of a process believes the signature.
+    pub(super) fn resolve_retired_message(&mut self, voted: MessageRef) -> Resolution {
+        if !self.is_awaiting_witnesses() || self.broadcast.recorded().is_below_end(voted.slot) {
+            return Resolution::Held(None);
+        }
+        let Some(header) = self.read_own_header(voted) else { return Resolution::Missing(Some(voted)) };
+        // The fence itself continues an update that the outbox holds.
+        if self.publisher.find_signed(header.origin()).is_none() {
+            self.skip_lost_updates(header.origin_slot());
+        }
+        Resolution::Held(None)
     }
 
     /// Returns the update of `proposal` if the fence would continue from it.
