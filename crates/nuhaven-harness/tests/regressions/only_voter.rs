@@ -186,16 +186,19 @@ fn only_voter_records_no_gap_after_a_key_rotation_without_a_loss() {
 fn known_issue_b5_replacement_of_the_only_voter_misses_updates_silently_if_its_observers_get_its_roster_late() {
     let mut run = start_run_with_backup(create_script());
     let lost = save_update(&mut run, VOTER, &[]);
+    let lost_id = run.get_publication(OBSERVER, lost).header.id();
     run.run_for(STABILITY_MS);
     run.set_reachability(|_, _| false);
     run.apply_operations(&[Rollback, Restart], &[VOTER]);
+    run.run_for(100);
+    assert_eq!(run.list_publications(VOTER), [0], "precondition: the voter has lost an update");
     run.simulation.apply_action(&Action::RotateKey { node: VOTER });
-    run.run_for(TOTALITY_MS);
-    run.set_reachability(|_, _| true);
+    run.wait_until(RESTORE_TIMEOUT_MS, 100, |run| run.simulation.get_engine(VOTER).is_history_known());
+    run.pass_all_packets();
     run.simulation.apply_action(&Action::SpreadRoster);
     run.run_for(RESTORE_TIMEOUT_MS);
     save_update(&mut run, VOTER, &[]);
-    assert!(has_publication(&run, &[VOTER], lost) || !run.list_gaps(VOTER).is_empty(), "known issue B5");
+    assert!(run.find_delivery(VOTER, lost_id).is_some() || !run.list_gaps(VOTER).is_empty(), "known issue B5");
 }
 
 /// No signed message proves those updates, and a hostile observer could invent its report of them.
