@@ -75,7 +75,9 @@ The rule stays, because such a run has failed anyway. The promises had omitted t
 | e2222563, the end of a schedule | As strict. It ignores only the new problem `damaged_messages`, which no earlier check could see |
 
 `tolerates::flood_pull` demanded expired pulls as the attack's effect. Since 1bfab845, a repeated pull only renews the queued one, so that attack fills no queue. The test now demands refused requests, of which a silent attacker causes none and this one about 400.
-`repeated_pulls_take_no_room_*` checks the overflow and the expiry directly.
+`repeated_pulls_take_no_room_*` checks the overflow, the renewal and the expiry directly, and that another peer is served meanwhile. A second reader found the pair stricter for the responder, and **weaker** end to end: no simulation now fills a pull queue, or reads the exported counter.
+
+`test_retry_of_a_forgotten_key_*` compares checkpoints instead of the last record, which may be pruned. A second reader found it as strict.
 
 ## Intermittent tests
 

@@ -45,8 +45,7 @@ pub const MAX_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 pub const OVERDUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Twice the bound of totality. What a voting quorum has not delivered for this long is not merely slow.
 pub const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
-/// What a voting quorum has not made stable for this long is taken to have too few holders. It also limits a
-/// catch-up's total wait for pruned history whose claimants may all be Byzantine.
+/// What a voting quorum has not made stable for this long is taken to have too few holders.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a dependency may stay missing after a stall, before the unsaved updates fail: one [`VOTE_TIMEOUT`] for its own
 /// sender to notice the same stall, and one for that sender's carriers.

@@ -14,7 +14,7 @@ use nuhaven_proto::wire;
 use nuhaven_store::{FileId, FileSystem};
 
 use crate::gaps::GAP_TIMEOUT_MS;
-use crate::script::{Run, STALL_TIMEOUT_MS, Script, TOTALITY_MS, check_cases};
+use crate::script::{Run, Script, TOTALITY_MS, check_cases};
 
 const RETURNING: usize = 0;
 const HOLDER: usize = 6;
@@ -24,20 +24,10 @@ const MINUTE_MS: u64 = 60_000;
 /// The holder in the tests of a long search. It votes, while members 5 and 6 are offline.
 const SLOW_HOLDER: usize = 4;
 
-/// The holder in [`create_small_script`].
-const PROVEN_HOLDER: usize = 3;
-
 /// Node 1 publishes `message_count` messages, which only `holders` retain until [`RESTART_MS`].
 fn create_script(message_count: u64, holders: &[usize]) -> Script {
     let mut script = Script::new(7).with_retention(10_000, holders);
     (0..message_count).for_each(|index| _ = script.add_publication(1000 + 2 * index, 1, &[]));
-    script
-}
-
-/// Like [`create_script`], with four voters. None of them may be Byzantine, so one claim proves an honest holder.
-fn create_small_script(message_count: u64) -> Script {
-    let mut script = create_script(message_count, &[PROVEN_HOLDER]);
-    script.arguments.node_count = 4;
     script
 }
 
@@ -85,12 +75,12 @@ fn history_that_a_slow_holder_serves_is_not_a_gap() {
     check_cases(
         (1..=5).flat_map(|seed| cases.map(|case| (seed, case))),
         |(seed, (uplink, payload_size, message_count))| {
-            let mut script = create_small_script(message_count);
+            let mut script = create_script(message_count, &[HOLDER]);
             script.set_payload_size(payload_size);
             script.arguments.seed = seed;
             let mut run = run_until_pruned(&script);
             let throttle = Throttle::Link { downlink: 1_000_000, uplink };
-            run.simulation.apply_action(&Action::SetThrottle(vec![PROVEN_HOLDER], Some(throttle)));
+            run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
             run.apply_operations(&[Restart], &[RETURNING]);
             run.run_for(MINUTE_MS + TOTALITY_MS);
             assert_eq!(run.list_gaps(RETURNING), []);
@@ -109,14 +99,14 @@ fn history_that_a_slow_holder_serves_is_not_a_gap() {
 /// `is_configured`, responses to pulls from before the search fill the link's queue, and the answers wait behind them.
 fn check_large_messages_of_slow_holder(uplink: u64, is_configured: bool) {
     check_cases(1..=20, |seed| {
-        let mut script = create_small_script(35);
+        let mut script = create_script(35, &[HOLDER]);
         script.set_payload_size(60_000);
         script.arguments.seed = seed;
         let setting = if is_configured { uplink } else { Settings::default().uplink_bytes_per_second };
-        script.options.configured_uplink_by_node.insert(PROVEN_HOLDER, setting);
+        script.options.configured_uplink_by_node.insert(HOLDER, setting);
         let mut run = run_until_pruned(&script);
         let throttle = Throttle::Link { downlink: 1_000_000, uplink };
-        run.simulation.apply_action(&Action::SetThrottle(vec![PROVEN_HOLDER], Some(throttle)));
+        run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
         run.apply_operations(&[Restart], &[RETURNING]);
         run.wait_until(14 * MINUTE_MS, 1000, |run| run.is_ready(RETURNING));
         assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING)), (Vec::new(), Vec::from_iter(0..35)));
@@ -176,39 +166,21 @@ fn known_issue_m78_slow_holder_delays_later_updates_beyond_the_time_limit() {
     assert!(is_in_time, "known issue M78");
 }
 
-/// Returns the run and the index of a reply of node 2 that waits for the history, which `holders` serve at one message
-/// per second. The run ends [`STALL_TIMEOUT_MS`] after the restart.
-fn run_slow_search(holders: &[usize]) -> (Run, SlowSearch, u32) {
-    let mut script = create_script(100, holders);
+/// The only holder serves one small message per second, and each extends the search.
+#[test]
+#[should_panic(expected = "known issue M82")]
+fn known_issue_m82_holder_at_the_minimum_rate_delays_the_replies_of_other_senders_without_a_bound() {
+    let mut script = create_script(100, &[HOLDER]);
     let later = script.add_publication(RESTART_MS - 2000, 1, &[]);
     let reply = script.add_publication(RESTART_MS - 1000, 2, &[later]);
     let mut run = run_until_pruned(&script);
     let search = SlowSearch::start(&mut run, |_| true);
     run.apply_operations(&[Restart], &[RETURNING]);
-    search.run_until(&mut run, RESTART_MS + STALL_TIMEOUT_MS);
-    assert_eq!(run.list_gaps(RETURNING), []);
-    assert!(!run.list_publications(RETURNING).contains(&reply), "precondition: the reply waits for the history");
-    (run, search, reply)
-}
-
-#[test]
-fn holder_that_may_be_byzantine_delays_the_replies_of_other_senders_only_for_the_stall_timeout() {
-    let (mut run, search, reply) = run_slow_search(&[HOLDER]);
-    search.run_until(&mut run, RESTART_MS + STALL_TIMEOUT_MS + TOTALITY_MS);
-    assert!(run.list_publications(RETURNING).contains(&reply));
-    assert!(run.is_ready(RETURNING));
-    let skipped_count = run.simulation.get_engine(RETURNING).get_counters().skipped_messages;
-    assert_eq!(run.list_publications(RETURNING).len() as u64 + skipped_count, u64::from(reply) + 1);
-}
-
-#[test]
-fn history_with_a_proven_honest_holder_is_awaited_beyond_the_stall_timeout() {
-    let (mut run, search, reply) = run_slow_search(&[5, HOLDER]);
-    search.run_until(&mut run, RESTART_MS + STALL_TIMEOUT_MS + 3 * TOTALITY_MS);
-    assert!(!run.is_ready(RETURNING), "precondition: the transfer outlasts the timeout");
+    search.run_until(&mut run, RESTART_MS + MINUTE_MS);
+    let is_in_time = run.list_publications(RETURNING).contains(&reply);
     run.pass_all_packets();
-    run.wait_until(MINUTE_MS, 1000, |run| run.is_ready(RETURNING));
-    assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING)), (Vec::new(), Vec::from_iter(0..=reply)));
+    run.wait_until(MINUTE_MS, 1000, |run| run.list_publications(RETURNING).contains(&reply));
+    assert!(is_in_time, "known issue M82");
 }
 
 #[test]

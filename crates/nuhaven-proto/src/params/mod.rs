@@ -127,16 +127,6 @@ pub fn compute_ignition_size(node_count: usize, thresholds: Thresholds) -> Resul
     Ok(bounds.compute_ignition_size(thresholds, DEFAULT_EPSILON))
 }
 
-/// Returns how many of `node_count` voters may be Byzantine.
-pub(crate) fn compute_byzantine_count(node_count: usize) -> usize {
-    count_nodes(node_count, DEFAULT_BYZANTINE_FRACTION)
-}
-
-fn count_nodes(node_count: usize, fraction: f64) -> usize {
-    // In `f64`, 0.29 * 100 is slightly below 29.
-    (fraction * node_count as f64 + 1e-9) as usize
-}
-
 /// The network size and the faults to tolerate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -154,8 +144,10 @@ impl FaultModel {
         check_range("node_count", node_count as f64, 1.0, MAX_NODE_COUNT as f64)?;
         check_range("byzantine_fraction", byzantine_fraction, 0.0, 0.49)?;
         check_range("offline_fraction", offline_fraction, 0.0, 0.49)?;
-        let byzantine_count = count_nodes(node_count, byzantine_fraction);
-        let offline_count = count_nodes(node_count, offline_fraction).max(usize::from(offline_fraction > 0.0));
+        // In `f64`, 0.29 * 100 is slightly below 29.
+        let count_nodes = |fraction: f64| (fraction * node_count as f64 + 1e-9) as usize;
+        let byzantine_count = count_nodes(byzantine_fraction);
+        let offline_count = count_nodes(offline_fraction).max(usize::from(offline_fraction > 0.0));
         let mut model = Self { node_count, byzantine_count, offline_count };
         if offline_count == 1 && (node_count == 1 || model.find_parameters(None, DEFAULT_EPSILON).is_err()) {
             model.offline_count = 0;

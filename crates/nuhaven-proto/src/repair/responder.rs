@@ -424,9 +424,18 @@ mod tests {
             (responder.peers[member].lookups.len(), responder.expired_count)
         });
         assert_eq!(expired_counts, [(5, 0), (5, 0), (PEER_QUEUE_SIZES.0, 10)]);
-        let (mut storage, mut transmits) = (NullStorage::default(), Vec::new());
+        // Only the last queued lookup is renewed, by two copies. Another peer pulls while the queue is full.
+        let (mut storage, mut transmits, other) = (NullStorage::default(), Vec::new(), MemberId(2));
+        let renewed = lookups[PEER_QUEUE_SIZES.0 - 1];
+        storage.cached_message = Some(messages[PEER_QUEUE_SIZES.0 - 1].clone());
+        responder.start_pull(other, Role::Voter, u32::MAX);
+        for peer in [member, other] {
+            responder.queue_lookups(RESPONSE_LIFETIME / 2, &limits, peer, &[renewed; 2]);
+        }
         responder.poll_responses(RESPONSE_LIFETIME, &limits, &EmptyQueues, &mut storage, &mut transmits);
-        assert_eq!((responder.expired_count, transmits.len()), (lookups.len() as u64, 0));
+        let mut served_peers = Vec::from_iter(transmits.iter().map(|transmit| transmit.peer));
+        served_peers.sort_unstable();
+        assert_eq!((responder.expired_count, served_peers), (lookups.len() as u64 - 1, vec![member, other]));
     }
 
     #[test]

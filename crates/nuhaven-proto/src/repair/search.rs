@@ -2,9 +2,7 @@
 //!
 //! Every member is asked which slots of a pruned range it holds. A slot may become a gap once no reachable member has
 //! served it for [`GAP_DEADLINE`]. Each served message extends the deadline, whoever serves it: the holders may share a slow link. The deadline runs only while this
-//! node asks, and can accept the responses. [`proof`] limits the total wait.
-
-mod proof;
+//! node asks, and can accept the responses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -36,8 +34,6 @@ const BYTES_PER_REQUEST: usize = 80;
 /// Per call of [`Searches::poll_trial_pulls`]. Their responses are outside the pull window.
 const MAX_TRIAL_PULLS: usize = 16;
 
-type Runs = SmallVec<[Range<u32>; 2]>;
-
 /// The search for one range of a chain. Its times are those of [`Searches::clock`].
 #[derive(Default)]
 struct Search {
@@ -53,9 +49,7 @@ struct Search {
     /// See [`PrunedHistory`].
     missing: Vec<Range<u32>>,
     deferred: Vec<Range<u32>>,
-    holdings: BTreeMap<MemberId, Runs>,
-    /// The claims as answered, where [`Searches::limit_unproven_claims`] has cut them in `holdings`.
-    uncut_holdings: BTreeMap<MemberId, Runs>,
+    holdings: BTreeMap<MemberId, SmallVec<[Range<u32>; 2]>>,
     /// The members whose claim has grown after the request was overdue. They are tried, but awaited only while they serve.
     /// Hostile members could otherwise claim in turns, each with a deadline of its own.
     late_claimants: BTreeSet<MemberId>,
@@ -117,10 +111,6 @@ fn list_request_ranges(searches: &[(Slot, &Search)], member: MemberId) -> Vec<Sl
     ranges
 }
 
-fn has_claim(searches: &[(Slot, &Search)], member: MemberId) -> bool {
-    searches.iter().any(|(_, search)| search.holdings.contains_key(&member))
-}
-
 fn get_request_size(ranges: &[SlotRange]) -> f64 {
     (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64
 }
@@ -153,7 +143,8 @@ impl Request {
 
     /// A holder that does not serve may have pruned the messages since its answer.
     fn needs_retry(&self, searches: &[(Slot, &Search)], member: MemberId, peer: &Peer) -> bool {
-        !self.answered.contains(member.index()) || (!peer.is_serving() && has_claim(searches, member))
+        !self.answered.contains(member.index())
+            || (!peer.is_serving() && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
     }
 }
 
@@ -201,10 +192,6 @@ impl Peer {
         RETRY_INTERVAL * self.unanswered_count > timeout
     }
 
-    fn is_offline(&self) -> bool {
-        self.is_unreachable() && !self.is_heard
-    }
-
     fn is_trial_due(&self, trial_clock: Duration) -> bool {
         self.has_refused || self.tried_at.is_none_or(|tried_at| trial_clock >= tried_at + TRIAL_INTERVAL)
     }
@@ -236,9 +223,6 @@ pub struct Searches {
     extension: Duration,
     /// The `clock` at the last arrival.
     transfer_time: Duration,
-    /// Whether a missing slot has claimants, but too few to include an honest one, and for how long that has held in total.
-    awaits_unproven: bool,
-    unproven_time: Duration,
 }
 
 impl Searches {
@@ -249,6 +233,10 @@ impl Searches {
 
     fn get_deadline(&self) -> Duration {
         (GAP_DEADLINE + self.transfer_time / SLOW_TRANSFER_FACTOR).min(GAP_DEADLINE * SLOW_TRANSFER_FACTOR)
+    }
+
+    fn reset(&mut self) {
+        *self = Self::new(self.last_nonce);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -266,17 +254,14 @@ impl Searches {
         self.backlog_tips.retain(|_, tip| !is_delivered(*tip));
         self.carried_updates.retain(|(chain, _), _| self.backlog_tips.contains_key(chain));
         if histories.is_empty() && self.is_idle() {
-            *self = Self::new(self.last_nonce);
-            return;
+            return self.reset();
         }
         let members = list_members();
         if members.iter().any(|member| self.members.binary_search(member).is_err()) {
-            *self = Self { unproven_time: self.unproven_time, ..Self::new(self.last_nonce) };
+            self.reset();
         }
         (self.members, self.update_count) = (members, self.update_count + 1);
-        let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(RETRY_INTERVAL);
-        self.clock += elapsed;
-        self.unproven_time += elapsed * u32::from(self.awaits_unproven);
+        self.clock += (now - std::mem::replace(&mut self.updated_at, now)).min(RETRY_INTERVAL);
         self.searches.retain(|first, search| !is_delivered(first.with_index(search.end - 1)));
         self.requests.retain(|&nonce, request| {
             request.first_slots.retain(|first| self.searches.contains_key(first));
@@ -344,15 +329,12 @@ impl Searches {
             let searches: Vec<_> = request.first_slots.iter().map(|&first| (first, &self.searches[&first])).collect();
             while let Some(&member) = self.members.get(request.member_index) {
                 let peer = &mut self.peers[member];
-                let is_heard = get_heard_time(member).is_some_and(|heard_at| now < heard_at + 2 * GAP_DEADLINE);
-                // The responses of other holders extend the deadline of one that has gone offline.
-                let is_silent_holder = || !is_heard && request.is_overdue() && has_claim(&searches, member);
-                if request.needs_retry(&searches, member, peer) || is_silent_holder() {
+                if request.needs_retry(&searches, member, peer) {
                     let ranges = list_request_ranges(&searches, member);
                     if !self.bucket.try_take(now, rate, get_request_size(&ranges)) {
                         return packets;
                     }
-                    peer.is_heard = is_heard;
+                    peer.is_heard = get_heard_time(member).is_some_and(|heard_at| now < heard_at + 2 * GAP_DEADLINE);
                     if peer.unanswered_count == 0 || now >= peer.asked_at + RETRY_INTERVAL {
                         (peer.unanswered_count, peer.asked_at) = (peer.unanswered_count + 1, now);
                     }
@@ -408,12 +390,12 @@ impl Searches {
             let held = ranges.iter().filter(|range| slots.contains(&range.first));
             let mut held = held.map(|range| range.first.index()..range.end.min(search.end));
             let max_run_count = (MAX_HELD_RUNS + search.missing.len()).min(MAX_SEARCH_RANGES);
-            let mut runs: Runs = held.by_ref().take(max_run_count).collect();
+            let mut runs: SmallVec<[Range<u32>; 2]> = held.by_ref().take(max_run_count).collect();
             // Further runs are merged into the last. A later answer resolves them once the head has advanced.
             if let Some((last, further)) = runs.last_mut().zip(held.next_back()) {
                 last.end = last.end.max(further.end);
             }
-            let earlier = search.uncut_holdings.remove(&member).or(search.holdings.remove(&member)).unwrap_or_default();
+            let earlier = search.holdings.remove(&member).unwrap_or_default();
             let has_claim_grown = !runs.iter().all(|run| contains_run(&earlier, run));
             if has_claim_grown && request.is_overdue() {
                 search.late_claimants.insert(member);
@@ -439,12 +421,8 @@ impl Searches {
 
     /// Records that `member` has served a new message.
     pub fn record_arrival(&mut self, member: MemberId, slot: Slot) {
-        let (deadline, is_wait_over) = (self.get_deadline(), self.is_unproven_wait_over());
+        let deadline = self.get_deadline();
         let Some(search) = find_search(&mut self.searches, slot) else { return };
-        let is_claimed = |runs: &Runs| contains_run(runs, &(slot.index()..slot.end()));
-        if is_wait_over && !search.holdings.get(&member).is_some_and(is_claimed) {
-            return;
-        }
         tracing::trace!(?member, ?slot, "received pruned history");
         let peer = &mut self.peers[member];
         (peer.served_at, peer.unanswered_count, peer.deferred_unserved_time) = (Some(self.clock), 0, Duration::ZERO);
@@ -583,7 +561,7 @@ impl Searches {
             let peer = &self.peers[member];
             request.answered.contains(member.index())
                 || (peer.is_unreachable() && request.pass_count > 1)
-                || (request.is_overdue() && (self.is_unproven_wait_over() || !self.has_served_lately(member)))
+                || (request.is_overdue() && !self.has_served_lately(member))
         })
     }
 

@@ -1,6 +1,5 @@
 use super::*;
 use crate::test_support::{create_limits, create_slot};
-use crate::timeouts::STALL_TIMEOUT;
 
 const STEP: Duration = Duration::from_millis(100);
 
@@ -267,76 +266,4 @@ fn runs_beyond_the_stored_count_stay_claimed() {
     let runs = &searches.searches[&head].holdings[&holder];
     assert!(runs.len() <= MAX_SEARCH_RANGES);
     assert!((0..500).all(|index| runs.iter().any(|run| run.contains(&(2 * index)))));
-}
-
-/// The members serve two chains of 100 slots at the minimum rate, and one of them may be Byzantine. The second chain is
-/// searched from half of the timeout on. Returns when each head may become a gap, and the end of that gap.
-fn find_unproven_gaps(run_answers: impl Fn(&mut Searches, Duration, &[PrunedHistory])) -> [Option<(Duration, u32)>; 2] {
-    let (mut searches, histories) = (Searches::default(), [create_history(1, 100), create_history(2, 100)]);
-    let mut gaps = [None; 2];
-    for now in (0..2000).map(|step| STEP * step) {
-        let histories = &histories[..if now < STALL_TIMEOUT / 2 { 1 } else { 2 }];
-        run_answers(&mut searches, now, histories);
-        searches.limit_unproven_claims(1, false);
-        searches.poll_trial_pulls(|_| false);
-        for (gap, history) in gaps.iter_mut().zip(histories) {
-            *gap = gap.or(searches.find_unserved_end(history.range.first, 2, |_| true).map(|(end, _)| (now, end)));
-            searches.record_arrival(MemberId(1), history.range.first.with_index(99));
-        }
-    }
-    gaps
-}
-
-fn assert_gaps_at_stall_timeout(gaps: [Option<(Duration, u32)>; 2], expected_end: u32, tolerance: Duration) {
-    for gap in gaps {
-        let (time, end) = gap.expect("the wait is bounded");
-        assert!((STALL_TIMEOUT..=STALL_TIMEOUT + tolerance).contains(&time), "time {time:?}");
-        assert_eq!(end, expected_end);
-    }
-}
-
-#[test]
-fn unproven_slots_of_all_chains_share_one_timeout_and_proven_slots_have_none() {
-    let find_gaps = |second_start: Option<u32>| {
-        find_unproven_gaps(|searches, now, histories| {
-            run_step(searches, now, histories, 3, |member| if member.0 == 1 { Some(0) } else { second_start });
-        })
-    };
-    assert_gaps_at_stall_timeout(find_gaps(None), 100, STEP);
-    assert_gaps_at_stall_timeout(find_gaps(Some(40)), 40, STEP);
-    assert_eq!(find_gaps(Some(0)), [None; 2]);
-}
-
-#[test]
-fn repeated_runs_and_missing_answers_of_a_serving_member_do_not_avoid_the_timeout() {
-    for repeat_count in [None, Some(2)] {
-        let gaps = find_unproven_gaps(|searches, now, histories| {
-            searches.update_searches(now, histories, || vec![MemberId(1)], |_| false);
-            for (member, SlotRanges { nonce, ranges }) in searches.poll_requests(now, &create_limits(4), |_| Some(now))
-            {
-                if let Some(count) = repeat_count {
-                    searches.handle_holdings(member, &SlotRanges { nonce, ranges: ranges.repeat(count) });
-                }
-            }
-        });
-        assert_gaps_at_stall_timeout(gaps, 100, GAP_DEADLINE + RETRY_INTERVAL);
-    }
-}
-
-#[test]
-fn claim_of_a_holder_that_has_gone_offline_proves_nothing() {
-    let gaps = find_unproven_gaps(|searches, now, histories| {
-        let is_online = |member: MemberId| member.0 == 1 || now < GAP_DEADLINE;
-        searches.update_searches(now, histories, || vec![MemberId(1), MemberId(2)], |_| false);
-        for (member, request) in
-            searches.poll_requests(now, &create_limits(4), |member| is_online(member).then_some(now))
-        {
-            if is_online(member) {
-                searches.handle_holdings(member, &request);
-                searches.record_arrival(member, histories[0].range.first);
-            }
-        }
-    });
-    // It is online for one deadline and counts as heard for two. Then 11 requests must stay unanswered.
-    assert_gaps_at_stall_timeout(gaps, 100, 3 * GAP_DEADLINE + 12 * REACHABILITY_TIMEOUT);
 }
