@@ -72,6 +72,29 @@ fn random_schedules_keep_every_promise() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+fn assert_schedule_passes(seed: u64) {
+    let violations = Schedule::from_seed(seed).run().unwrap().violations;
+    assert!(violations.is_empty(), "known issue M83: seed {seed}: {violations:#?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue M83")]
+fn known_issue_m83_gap_covers_an_update_that_a_member_retains() {
+    assert_schedule_passes(3_302_301);
+}
+
+#[test]
+#[should_panic(expected = "known issue M83")]
+fn known_issue_m83_fetch_of_the_state_outlasts_the_schedule() {
+    assert_schedule_passes(3_301_175);
+}
+
+#[test]
+#[should_panic(expected = "known issue M83")]
+fn known_issue_m83_totality_is_late_after_overlapping_faults() {
+    [3_301_612, 3_300_458, 3_302_488, 3_302_753].into_iter().for_each(assert_schedule_passes);
+}
+
 #[test]
 fn quick_schedules_have_observers_full_shares_and_suspends() {
     let features = Vec::from_iter((0..QUICK_SCHEDULE_COUNT).flat_map(|seed| Schedule::from_seed(seed.into()).features));
